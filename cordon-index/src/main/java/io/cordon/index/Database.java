@@ -34,12 +34,18 @@ public final class Database implements Closeable {
   private final Connection connection;
   private final String name;
   private final boolean isPostgres;
+  private final @Nullable WalCheckpointer checkpointer;
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
 
-  private Database(Connection connection, String name, boolean isPostgres) {
+  private Database(Connection connection, DatabaseAddress address, boolean readOnly)
+      throws SQLException {
     this.connection = connection;
-    this.name = name;
-    this.isPostgres = isPostgres;
+    name = address.name();
+    isPostgres = address.isPostgres();
+    checkpointer = isPostgres || readOnly ? null : new WalCheckpointer(address);
+    if (checkpointer != null) {
+      queryRows("PRAGMA wal_autocheckpoint = 0");
+    }
   }
 
   /** Opens a PostgreSQL URL or a SQLite file, which it creates if it is missing. */
@@ -55,9 +61,7 @@ public final class Database implements Closeable {
     DatabaseAddress address = DatabaseAddress.resolveLocation(location, readOnly);
     try {
       return new Database(
-          DriverManager.getConnection(address.jdbcUrl(), address.properties()),
-          address.name(),
-          address.isPostgres());
+          DriverManager.getConnection(address.jdbcUrl(), address.properties()), address, readOnly);
     } catch (SQLException e) {
       throw new IOException(address.name() + ": " + e.getMessage(), e);
     }
@@ -78,6 +82,9 @@ public final class Database implements Closeable {
       try {
         T result = work.run();
         connection.commit();
+        if (checkpointer != null) {
+          checkpointer.checkpointIfDue();
+        }
         return result;
       } catch (SQLException | IOException | RuntimeException e) {
         rollBack(e);
@@ -148,8 +155,10 @@ public final class Database implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try {
-      connection.close();
+    try (connection) {
+      if (checkpointer != null) {
+        checkpointer.close();
+      }
     } catch (SQLException e) {
       throw describeFailure(e);
     }

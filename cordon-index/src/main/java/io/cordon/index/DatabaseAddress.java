@@ -92,7 +92,7 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
       // A power loss can undo the last transactions with their cursor, which the feed then repeats.
       config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
       config.setCacheSize(-(256 << 10));
-      config.setJournalSizeLimit(256 << 20);
+      config.setJournalSizeLimit(1 << 30);
     }
     return new DatabaseAddress(
         "jdbc:sqlite:" + file.toUri(),

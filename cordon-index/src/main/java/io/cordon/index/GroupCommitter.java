@@ -6,11 +6,6 @@ import io.cordon.protocol.proto.ChangeBlock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /**
  * Commits pages on its own thread, while the caller reads the feed. A transaction has all pages
@@ -29,17 +24,16 @@ final class GroupCommitter implements AutoCloseable {
   private static final int MAX_PENDING_PAGES = 256;
 
   private final PageWriter writer;
-  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final BackgroundTask transaction = new BackgroundTask();
   private final List<FeedPage> pendingPages = new ArrayList<>();
   private long pendingBytes;
-  private Future<?> transaction = CompletableFuture.completedFuture(null);
 
   GroupCommitter(PageWriter writer) {
     this.writer = writer;
   }
 
   /** Blocks only if too much is pending. Call it for empty pages too, to start transactions. */
-  void addPage(FeedPage page) throws IOException, InterruptedException {
+  void addPage(FeedPage page) throws IOException {
     if (!page.ranges().isEmpty()) {
       pendingPages.add(page);
       pendingBytes += page.listBlocks().stream().mapToLong(ChangeBlock::getSerializedSize).sum();
@@ -53,45 +47,21 @@ final class GroupCommitter implements AutoCloseable {
 
   /** Commits the pending pages. */
   @Override
-  public void close() throws IOException, InterruptedException {
-    try (thread) {
+  public void close() throws IOException {
+    try (transaction) {
       startTransaction();
-      waitForTransaction();
     }
   }
 
-  private void startTransaction() throws IOException, InterruptedException {
-    waitForTransaction();
-    if (pendingPages.isEmpty()) {
-      return;
-    }
-    List<ChangeRange> ranges =
-        pendingPages.stream().flatMap(page -> page.ranges().stream()).toList();
-    FeedPage group = new FeedPage(ranges, pendingPages.getLast().cursor());
-    pendingPages.clear();
-    pendingBytes = 0;
-    transaction =
-        thread.submit(
-            () -> {
-              writer.applyPage(group);
-              return group.cursor();
-            });
-  }
-
-  /** After a failure it discards the pending pages, which would leave a gap. */
-  private void waitForTransaction() throws IOException, InterruptedException {
-    try {
-      transaction.get();
-    } catch (ExecutionException e) {
+  private void startTransaction() throws IOException {
+    transaction.waitForTask();
+    if (!pendingPages.isEmpty()) {
+      List<ChangeRange> ranges =
+          pendingPages.stream().flatMap(page -> page.ranges().stream()).toList();
+      FeedPage group = new FeedPage(ranges, pendingPages.getLast().cursor());
       pendingPages.clear();
-      transaction = CompletableFuture.completedFuture(null);
-      thread.shutdown();
-      switch (e.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case Error cause -> throw cause;
-        case null, default -> throw new IllegalStateException(e);
-      }
+      pendingBytes = 0;
+      transaction.startTask(() -> writer.applyPage(group));
     }
   }
 }

@@ -63,7 +63,7 @@ public class IndexBenchmark {
   public int prescriptionCount;
 
   /** A transaction has what arrived during the previous one, up to about 128,000 changes. */
-  @Param({"4000", "128000"})
+  @Param({"8000", "128000"})
   public int changesPerTransaction;
 
   /** Whether claims draw their prescriptions with Zipf's law, and not uniformly. */
