@@ -83,7 +83,7 @@ public final class ArchiveVerifier {
     ProgressTimer timer = new ProgressTimer(progress);
     for (long index = firstNumber; index <= end.segmentCount(); index++) {
       long number = index;
-      files.readSegment(number, decryption, block -> consumeBlock(number, block, handler));
+      verifySegment(number, handler);
       timer.reportIfDue(() -> "Read segment %d of %d.".formatted(number, end.segmentCount()));
     }
     for (Map.Entry<Integer, ObjectCursor> entry : cursors.entrySet()) {
@@ -100,6 +100,23 @@ public final class ArchiveVerifier {
       }
     }
     return new FeedSummary(changeCount, end.getCompleteUntilMs());
+  }
+
+  /** A header with too early a position would make a restore skip the segments before it. */
+  private void verifySegment(long number, ArchiveFiles.BlockHandler handler) throws IOException {
+    Map<Integer, ObjectCursor> consumed = new TreeMap<>(cursors);
+    consumed.keySet().retainAll(lastSegmentsByObject.keySet());
+    FeedCursor start =
+        files.readSegment(number, decryption, block -> consumeBlock(number, block, handler));
+    for (Map.Entry<Integer, ObjectCursor> entry : consumed.entrySet()) {
+      long sequence = start.objects().get(entry.getKey()).sequence();
+      if (sequence < entry.getValue().sequence()) {
+        throw new InvalidFileException(
+            files.getSegmentFile(number),
+            "starts after block %d of object %d, expected %d; the archive has been altered"
+                .formatted(sequence, entry.getKey(), entry.getValue().sequence()));
+      }
+    }
   }
 
   private void consumeBlock(long number, ChangeBlock block, ArchiveFiles.BlockHandler handler)

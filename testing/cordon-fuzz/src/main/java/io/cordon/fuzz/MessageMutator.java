@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Mutates one field of a protobuf message, at any depth, also inside embedded encodings. */
-final class MessageMutator {
+public final class MessageMutator {
   private static final int MAX_REPEATED_BYTES = 128 << 10;
   private static final List<Long> BOUNDARY_VALUES =
       List.of(
@@ -41,7 +41,7 @@ final class MessageMutator {
   private final UnaryOperator<Message> signer;
 
   /** {@code signer} repairs each changed message, from the innermost to the outermost. */
-  MessageMutator(RandomGenerator random, ValuePool pool, UnaryOperator<Message> signer) {
+  public MessageMutator(RandomGenerator random, ValuePool pool, UnaryOperator<Message> signer) {
     this.random = random;
     this.pool = pool;
     this.signer = signer;
@@ -70,7 +70,7 @@ final class MessageMutator {
   }
 
   /** Returns an encoding with one or a few changed fields, or now and then with changed bytes. */
-  ByteString encodeMutant(Message original) {
+  public ByteString encodeMutant(Message original) {
     if (random.nextInt(16) == 0) {
       return ByteMutator.mutateBytes(random, original.toByteString());
     }

@@ -1,5 +1,6 @@
 package io.cordon.fuzz;
 
+import io.cordon.backup.ArchiveTarget;
 import io.cordon.execution.StateTarget;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.storage.WriteAheadLogTarget;
@@ -27,6 +28,7 @@ enum Target {
   EVIDENCE(false, () -> new RecordTargets()::verifyEvidence),
   STATE(false, StateTarget::new),
   STORAGE(false, WriteAheadLogTarget::new),
+  ARCHIVE(false, ArchiveTarget::new),
   FRAMING(false, FramingTarget::new),
   SERVICE(false, () -> new ServiceTargets()::executePayloads),
   JSON(false, () -> new ServiceTargets()::encodeBody);

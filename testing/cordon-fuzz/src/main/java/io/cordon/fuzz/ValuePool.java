@@ -10,13 +10,13 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Recent field values of real messages, by field name, so that a mutation is often plausible. */
-final class ValuePool {
+public final class ValuePool {
   private static final int MAX_VALUES_PER_KEY = 32;
 
   private final Map<Object, List<Object>> valuesByKey = new HashMap<>();
   private int additionCount;
 
-  void addMessage(Message message) {
+  public void addMessage(Message message) {
     message
         .getAllFields()
         .forEach(

@@ -19,6 +19,7 @@ class FuzzTest {
     "EVIDENCE, 3000, accepted rejected",
     "STATE, 10000, accepted rejected",
     "STORAGE, 200, accepted rejected",
+    "ARCHIVE, 1000, accepted rejected verify_rejected",
     "FRAMING, 10000, accepted rejected hello_rejected",
     "SERVICE, 3000, accepted rejected result_rejected",
     "JSON, 10000, accepted rejected"
