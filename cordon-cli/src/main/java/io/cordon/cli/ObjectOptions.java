@@ -12,7 +12,8 @@ final class ObjectOptions {
       names = "--object",
       split = ",",
       paramLabel = "N",
-      description = "Only these objects of the backup. Default: all.")
+      description =
+          "Only these objects of the backup. 'restore objects' requires it; elsewhere the default is all.")
   List<Integer> objects = new ArrayList<>();
 
   List<Integer> listObjects(ClusterIdentity cluster) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,10 @@ final class SearchCommand implements Callable<Integer> {
           "quantity",
           "approved_at_ms",
           "reversed_at_ms");
+
+  /** An id could otherwise look like another, or reverse the columns after it. */
+  private static final Pattern INVISIBLE_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ ]]");
 
   @Mixin DatabaseOptions databaseOptions;
 
@@ -145,6 +150,8 @@ final class SearchCommand implements Callable<Integer> {
     Object value = row.getOrDefault(column, "");
     return column.endsWith("_at_ms") && value instanceof Long timeMs
         ? Instant.ofEpochMilli(timeMs)
-        : value;
+        : INVISIBLE_CHARACTER
+            .matcher(value.toString())
+            .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));
   }
 }

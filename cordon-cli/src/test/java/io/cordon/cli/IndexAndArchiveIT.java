@@ -205,6 +205,8 @@ class IndexAndArchiveIT {
     assertThat(searchIndex("--pharmacy shop", "--pharmacy client-0001"))
         .hasSizeGreaterThan(10)
         .containsExactlyInAnyOrderElementsOf(claims);
+    assertThat(runCommand(0, "search --database @index.db --pharmacy shop").output())
+        .contains("<U+0000>;--");
   }
 
   private List<Object> searchIndex(String... conditions) {
