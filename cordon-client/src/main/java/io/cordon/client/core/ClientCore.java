@@ -433,23 +433,17 @@ public final class ClientCore {
     }
     long nowMs = environment.getMonotonicTimeMs();
     long latencyMs = nowMs - attempt.firstSendMs;
+    View view = state.getView(pending.getObject());
+    boolean slow = latencyMs > hedging.getHedgeDelayMs(view, nowMs);
     // Every proposer of a saturated group is slow, and a change would only start another queue.
     boolean saturated =
         pushback.isQuorumRefusing(
-            RefusalReason.REFUSAL_REASON_OVERLOADED,
-            pending.request.getRequest(),
-            state.getView(pending.getObject()),
-            nowMs);
-    health.recordSuccess(
-        attempt.host,
-        attempt.firstSendMs,
-        nowMs,
-        !saturated && latencyMs > hedging.getHedgeDelayMs());
-    if (attempt.admission == Admission.ADMISSION_IF_IDLE
-        && latencyMs <= hedging.getHedgeDelayMs()) {
+            RefusalReason.REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), view, nowMs);
+    health.recordSuccess(attempt.host, attempt.firstSendMs, nowMs, !saturated && slow);
+    if (attempt.admission == Admission.ADMISSION_IF_IDLE && !slow) {
       pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
     }
-    hedging.recordLatency(latencyMs);
+    hedging.recordLatency(attempt.host, latencyMs, nowMs);
     hedging.recordReceipt(receipt.getPath().getLeafCount(), nowMs);
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
       if (!saturated || !health.hasRecentReceipt(overtaken.host, nowMs)) {
@@ -457,12 +451,7 @@ public final class ClientCore {
       }
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
-    proposers.recordReceipt(
-        pending.getObject(),
-        attempt.host,
-        receipt.getPath().getLeafCount(),
-        attempt.firstSendMs,
-        nowMs);
+    proposers.recordReceipt(receipt, attempt.host, attempt.firstSendMs, nowMs);
     auditor.addReceipt(state, pending, receipt);
     pending.observer.onReceiptVerified(getHostName(attempt.host));
     completeRequest(pending, outcome);

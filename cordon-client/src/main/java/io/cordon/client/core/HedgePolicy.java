@@ -1,6 +1,11 @@
 package io.cordon.client.core;
 
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.View;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,8 +27,11 @@ final class HedgePolicy {
   private static final int MIN_BUDGET_CAPACITY = 64;
   private static final int MAX_OVERDRAFT = 256;
   private static final double BUDGET_PER_MS = 0.005;
-  private static final double INITIAL_MEDIAN_MS = 100;
+  private static final long INITIAL_MEDIAN_MS = 100;
   private static final double MIN_MEDIAN_STEP = 1.0 / 64;
+  private static final double MIN_HOST_MEDIAN_STEP = 1.0 / 16;
+  private static final long HOST_MEDIAN_LIFETIME_MS = 4_000;
+  private static final long GROUP_DELAY_LIFETIME_MS = 100;
   private static final double DELAY_FACTOR = 1.5;
   private static final long DELAY_MARGIN_MS = 25;
   private static final long MAX_DELAY_MS = 2_000;
@@ -32,9 +40,14 @@ final class HedgePolicy {
 
   private record Batch(int object, int host) {}
 
+  private record HostLatency(MedianLatency median, long expiryMs) {}
+
+  private record GroupDelay(long delayMs, long expiryMs) {}
+
   private final Set<Batch> chargedBatches = new HashSet<>();
-  private double medianMs = INITIAL_MEDIAN_MS;
-  private long sampleCount;
+  private final MedianLatency latency = new MedianLatency(INITIAL_MEDIAN_MS, MIN_MEDIAN_STEP);
+  private final Map<Integer, HostLatency> latenciesByHost = new HashMap<>();
+  private final Map<Integer, GroupDelay> delaysByObject = new HashMap<>();
   private double budget = MIN_BUDGET_CAPACITY;
   private double recentGain;
   private long lastRefillMs;
@@ -43,12 +56,14 @@ final class HedgePolicy {
     lastRefillMs = nowMs;
   }
 
-  /** Moves the estimate one step towards the sample, so it settles where half are on each side. */
-  void recordLatency(long latencyMs) {
-    sampleCount++;
-    double factor = 1 + Math.max(MIN_MEDIAN_STEP, 1.0 / (double) (sampleCount + 2));
-    medianMs =
-        Math.clamp(latencyMs > medianMs ? medianMs * factor : medianMs / factor, 1, MAX_DELAY_MS);
+  void recordLatency(int host, long latencyMs, long nowMs) {
+    latency.addSample(latencyMs);
+    MedianLatency median =
+        latenciesByHost.get(host) instanceof HostLatency known
+            ? known.median()
+            : new MedianLatency((long) latency.getMedianMs(), MIN_HOST_MEDIAN_STEP);
+    median.addSample(latencyMs);
+    latenciesByHost.put(host, new HostLatency(median, nowMs + HOST_MEDIAN_LIFETIME_MS));
   }
 
   void recordReceipt(int batchSize, long nowMs) {
@@ -58,7 +73,42 @@ final class HedgePolicy {
     budget += gainedBudget;
   }
 
-  long getHedgeDelayMs() {
+  /**
+   * Returns the delay for a host that answers. The members of a group wait for the same signers, so
+   * if a quorum of them is slow, another proposer would only add batches. Only a hostile quorum can
+   * raise the delay above that of a correct member.
+   */
+  long getHedgeDelayMs(View view, long nowMs) {
+    GroupDelay delay = delaysByObject.get(view.getObject());
+    if (delay == null || nowMs >= delay.expiryMs()) {
+      delay =
+          new GroupDelay(
+              computeDelayMs(computeQuorumLatencyMs(view, nowMs)), nowMs + GROUP_DELAY_LIFETIME_MS);
+      delaysByObject.put(view.getObject(), delay);
+    }
+    return Math.max(delay.delayMs(), getUsualDelayMs());
+  }
+
+  /** Returns the delay for a group that is as fast as most. */
+  private long getUsualDelayMs() {
+    return computeDelayMs(latency.getMedianMs());
+  }
+
+  /** Returns the highest median that q members have recently reached, or 0. */
+  private double computeQuorumLatencyMs(View view, long nowMs) {
+    double[] mediansMs = new double[view.getMembersCount()];
+    Arrays.setAll(
+        mediansMs,
+        index ->
+            latenciesByHost.get(view.getMembers(index).getHost()) instanceof HostLatency known
+                    && nowMs < known.expiryMs()
+                ? known.median().getMedianMs()
+                : 0);
+    Arrays.sort(mediansMs);
+    return Views.hasQuorum(view) ? mediansMs[mediansMs.length - Views.getQuorum(view)] : 0;
+  }
+
+  private static long computeDelayMs(double medianMs) {
     return Math.min(MAX_DELAY_MS, (long) (medianMs * DELAY_FACTOR) + DELAY_MARGIN_MS);
   }
 
@@ -67,12 +117,12 @@ final class HedgePolicy {
    * of all hosts by signing late, and a few silent proposers would then use up a request's timeout.
    */
   long getUnprovenHedgeDelayMs() {
-    return Math.min(MAX_UNPROVEN_DELAY_MS, getHedgeDelayMs());
+    return Math.min(MAX_UNPROVEN_DELAY_MS, getUsualDelayMs());
   }
 
   /** Returns the silence after which a host's requests go to the next member without budget. */
   long getMaxSilenceMs() {
-    return Math.min(MAX_SILENCE_MS, getHedgeDelayMs());
+    return Math.min(MAX_SILENCE_MS, getUsualDelayMs());
   }
 
   boolean tryAcquireHedge(long nowMs) {

@@ -38,7 +38,7 @@ record LearnerFallback(
 
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     // Receipts for other requests do not excuse a group of which every member ignores this one.
-    if (nowMs - firstSendMs < Math.max(FALLBACK_DELAY_MS, hedging.getHedgeDelayMs())
+    if (nowMs - firstSendMs < Math.max(FALLBACK_DELAY_MS, hedging.getHedgeDelayMs(view, nowMs))
         || (member.isPresent() && proposers.getOvertakenMs(view.getObject(), firstSendMs) >= 0)
         || (member.isPresent()
             && (pending.attempts.size() == 1 || pending.attempts.size() % 2 == 0))) {

@@ -2,6 +2,8 @@ package io.cordon.client.core;
 
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.View;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,14 +17,12 @@ import java.util.function.IntPredicate;
  * Chooses the member that receives a request. Members are ranked by a hash of the object and their
  * domain, so all clients agree, and a view change leaves the order of the others as it was.
  *
- * <p>Every client sees the size of an object's batches in its receipts. Large batches mean that the
- * object is hot, and spread its requests over more of the leading members.
+ * <p>Every client sees an object's {@link RequestRate} in its receipts, and spreads the requests of
+ * a hot object over more of the leading members.
  */
 final class ProposerSelector {
-  static final int SPREAD_ABOVE_BATCH_SIZE = 64;
-
-  private static final int MERGE_BELOW_BATCH_SIZE = 24;
-  private static final long SPREAD_CHANGE_INTERVAL_MS = 500;
+  /** At this rate, client traffic takes a tenth of a small host's core. */
+  static final int REQUESTS_PER_SECOND_PER_PROPOSER = 200;
 
   /** An object spreads only until each part is a third of a member's average load. */
   private static final int PARTS_PER_HOST = 3;
@@ -30,21 +30,13 @@ final class ProposerSelector {
   private static final long RECEIPT_HALF_LIFE_MS = 1_000;
   private static final long LEARNER_MEMORY_MS = 4_000;
 
-  /**
-   * Beyond this latency a batch is large because it has waited, which more proposers would worsen.
-   */
-  private static final long MAX_SPREAD_LATENCY_MS = 400;
-
-  private static final double BATCH_SIZE_WEIGHT = 1.0 / 64;
-
   private static final class Entry {
     long viewNumber = -1;
     List<Integer> rankedHosts = List.of();
     int proposerCount = 1;
     int requestCount;
     int receiptCount;
-    double meanBatchSize;
-    long nextChangeMs = Long.MIN_VALUE;
+    final RequestRate rate = new RequestRate();
     long lastReceiptMs = Long.MIN_VALUE;
     long latestAnsweredSendMs = Long.MIN_VALUE / 2;
 
@@ -140,23 +132,27 @@ final class ProposerSelector {
         : -1;
   }
 
-  void recordReceipt(int object, int host, int batchSize, long sendMs, long nowMs) {
+  void recordReceipt(Receipt receipt, int host, long sendMs, long nowMs) {
     if (nowMs >= nextDecayMs) {
       nextDecayMs = nowMs + RECEIPT_HALF_LIFE_MS;
       receiptCountsByHost.replaceAll((_, count) -> count / 2);
       Arrays.stream(entries).forEach(entry -> entry.receiptCount /= 2);
     }
     receiptCountsByHost.merge(host, 1, Integer::sum);
-    entries[object].receiptCount++;
-    recordBatchSize(
-        object,
-        (int) (batchSize * MAX_SPREAD_LATENCY_MS / Math.max(MAX_SPREAD_LATENCY_MS, nowMs - sendMs)),
-        nowMs);
-    if (!entries[object].rankedHosts.contains(host)) {
-      entries[object].answeringLearner = host;
-      entries[object].learnerReceiptMs = nowMs;
+    ResultHeader header = receipt.getHeader();
+    Entry entry = entries[header.getObject()];
+    entry.receiptCount++;
+    entry.lastReceiptMs = nowMs;
+    if (entry.rate.recordReceipt(header.getHeight(), nowMs, receipt.getPath().getLeafCount())) {
+      int neededCount =
+          1 + (int) (entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER);
+      entry.proposerCount = Math.max(1, Math.min(neededCount, countUsefulProposers(entry)));
     }
-    entries[object].latestAnsweredSendMs = Math.max(entries[object].latestAnsweredSendMs, sendMs);
+    if (!entry.rankedHosts.contains(host)) {
+      entry.answeringLearner = host;
+      entry.learnerReceiptMs = nowMs;
+    }
+    entry.latestAnsweredSendMs = Math.max(entry.latestAnsweredSendMs, sendMs);
   }
 
   /**
@@ -164,22 +160,6 @@ final class ProposerSelector {
    */
   long getOvertakenMs(int object, long sendMs) {
     return entries[object].latestAnsweredSendMs - sendMs;
-  }
-
-  void recordBatchSize(int object, int batchSize, long nowMs) {
-    Entry entry = entries[object];
-    entry.lastReceiptMs = nowMs;
-    entry.meanBatchSize += (batchSize - entry.meanBatchSize) * BATCH_SIZE_WEIGHT;
-    if (nowMs < entry.nextChangeMs) {
-      return;
-    }
-    entry.nextChangeMs = nowMs + SPREAD_CHANGE_INTERVAL_MS;
-    if (entry.meanBatchSize > SPREAD_ABOVE_BATCH_SIZE) {
-      entry.proposerCount =
-          Math.max(1, Math.min(countUsefulProposers(entry), entry.proposerCount + 1));
-    } else if (entry.meanBatchSize < MERGE_BELOW_BATCH_SIZE) {
-      entry.proposerCount = Math.max(1, entry.proposerCount - 1);
-    }
   }
 
   /** Further proposers would not balance the members' load, and only make batches smaller. */

@@ -107,16 +107,16 @@ final class RetryPolicy {
         last.progress == Progress.SHED && pending.findWaitingAttempt() instanceof Attempt waiting
             ? waiting
             : last;
+    long delayMs = hedging.getHedgeDelayMs(view, nowMs);
     // Otherwise each silent member with an earlier receipt would cost a whole delay.
     boolean objectSilent =
         pending.attempts.size() > 1
-            && !proposers.hasReceiptSince(pending.getObject(), nowMs - hedging.getHedgeDelayMs());
+            && !proposers.hasReceiptSince(pending.getObject(), nowMs - delayMs);
     boolean answering =
         (!objectSilent && health.hasRecentReceipt(current.host, nowMs))
-            || health.isAnswering(current.host, current.lastSendMs - hedging.getHedgeDelayMs());
+            || health.isAnswering(current.host, current.lastSendMs - delayMs);
     boolean overdue =
-        nowMs - last.lastSendMs
-            >= (answering ? hedging.getHedgeDelayMs() : hedging.getUnprovenHedgeDelayMs());
+        nowMs - last.lastSendMs >= (answering ? delayMs : hedging.getUnprovenHedgeDelayMs());
     if (current.progress == Progress.WAITING) {
       return overdue ? planHedge(pending, current, view, nowMs) : null;
     }

@@ -12,10 +12,8 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultStatus;
-import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -362,24 +360,6 @@ class ClientCoreTest {
         hosts.requestHosts.getFirst(), request -> createHostileReply("forging", request));
     hosts.runRequest();
     assertThat(hosts.samples).extracting(Receipt::getSignaturesCount).contains(4);
-  }
-
-  @Test
-  void largeBatchesSpreadAnObjectAndSmallOnesMergeItAgain() {
-    ProposerSelector selector = new ProposerSelector(1, new HostHealth());
-    View view = hosts.authority.getView(0);
-    Set<Integer> proposers = new HashSet<>();
-    for (int ms = 0; ms < 6_000; ms++) {
-      if (ms == 1_400) {
-        assertThat(proposers).hasSize(3);
-      } else if (ms == 5_000) {
-        proposers.clear();
-      }
-      proposers.add(selector.findFirstHost(view, selector.takeTurn(view), ms).orElseThrow());
-      selector.recordBatchSize(
-          0, ms < 1_400 ? ProposerSelector.SPREAD_ABOVE_BATCH_SIZE + 8 : 4, ms);
-    }
-    assertThat(proposers).hasSize(1);
   }
 
   private @Nullable Reply createHostileReply(String behavior, Request request) {

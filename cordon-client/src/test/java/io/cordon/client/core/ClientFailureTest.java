@@ -15,20 +15,6 @@ class ClientFailureTest {
   private final ScriptedHosts hosts = new ScriptedHosts(2, 1);
 
   @Test
-  void largeBatchesOfAnEmptyViewLeaveAProposerForTheNextView() {
-    ProposerSelector proposers = new ProposerSelector(1, new HostHealth());
-    View view = hosts.authority.getView(0);
-    int expectedHost = proposers.findFirstHost(view, proposers.takeTurn(view), 0).orElseThrow();
-    proposers.selectNextHost(view.toBuilder().setNumber(2).clearMembers().build(), _ -> false, 0);
-    for (int index = 0; index < 100; index++) {
-      proposers.recordBatchSize(0, 500, index * 10L);
-    }
-    View nextView = view.toBuilder().setNumber(3).build();
-    assertThat(proposers.findFirstHost(nextView, proposers.takeTurn(nextView), 1_000))
-        .hasValue(expectedHost);
-  }
-
-  @Test
   void anExceptionInOneHedgeEndsOnlyThatRequest() {
     hosts.failureHandler = failure -> assertThat(failure).hasMessage("injected");
     hosts.setAllBehaviors(_ -> null);
