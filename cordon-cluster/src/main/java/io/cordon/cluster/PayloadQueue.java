@@ -95,6 +95,9 @@ public final class PayloadQueue {
                     record instanceof Bundle || record instanceof BundleVote
                         ? queue.countMissedBlocks(record) >= Bundles.LIFETIME_ROUNDS
                         : stateMachine.getStaleItems().isStale(record));
+          } else if (section == PayloadSection.VOTES) {
+            // Every holder repeats its vote for a stalled batch, though the log has counted most.
+            queue.removeRecords(record -> stateMachine.getStaleItems().isCounted((Vote) record));
           }
           queue.startBlock(stateMachine.getQuota(section));
         });

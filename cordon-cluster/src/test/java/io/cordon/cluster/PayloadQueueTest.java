@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
@@ -15,6 +17,7 @@ import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.Vote;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -107,6 +110,25 @@ class PayloadQueueTest {
     assertThat(payload.getComplaintReplicaIdsList())
         .hasSize(limits.getQuota(PayloadSection.COMPLAINTS, roster));
     assertThat(payload.getSerializedSize()).isLessThanOrEqualTo(limits.getMaxPayloadBytes(roster));
+  }
+
+  @Test
+  void repeatsOfCountedVotesEnterNoBlock() throws InvalidMessageException {
+    List<Member> members = driver.getMembers(0);
+    Member learner = driver.clusterState.getGroup(0).getCandidates(0);
+    Batch stalled = driver.createBatch(0, members.getFirst());
+    driver.addVotes(stalled, List.of(members.getFirst(), learner));
+    driver.applyCommit();
+    for (Member voter : List.of(members.getFirst(), learner, members.getLast())) {
+      Vote.Builder vote =
+          Batches.createVote(stalled, MessageDigests.hashBatch(stalled))
+              .setReplicaId(voter.getReplicaId());
+      queue.addPayload(voter.getHost(), Payload.newBuilder().addVotes(vote).build());
+    }
+
+    assertThat(PackedVotes.listVotes(takePayload()))
+        .extracting(Vote::getReplicaId)
+        .containsExactly(members.getLast().getReplicaId());
   }
 
   @Test

@@ -60,6 +60,7 @@ final class FeedSubscriber {
   private OptionalInt validatorHost = OptionalInt.empty();
   private long validatorTerm;
   private TimelinePosition highestPosition = TimelinePosition.START;
+  private long minBlockIntervalMs;
   private boolean historyConfirmed;
   private long lastUpdateMs;
   private long nextResendMs = Long.MIN_VALUE;
@@ -105,6 +106,10 @@ final class FeedSubscriber {
   /** Returns the time since the last update, or since the start if there was none. */
   long getUpdateAgeMs() {
     return environment.getMonotonicTimeMs() - lastUpdateMs;
+  }
+
+  long getMinBlockIntervalMs() {
+    return minBlockIntervalMs;
   }
 
   long getSubmissionDelayMs() {
@@ -161,6 +166,7 @@ final class FeedSubscriber {
     validatorTerm = page.getTerm();
     boolean wasConfirmed = historyConfirmed;
     checkHistory(page);
+    minBlockIntervalMs = page.getMinBlockIntervalMs();
     submissions.setBlockTimes(page.getBlockDelayMs(), page.getBlockIntervalMs());
     applyUpdates(page);
     if (clusterState.isInitialized() && (validatorChanged || (historyConfirmed && !wasConfirmed))) {

@@ -448,6 +448,11 @@ public final class Node implements EventHandler {
     }
 
     @Override
+    public long getMinBlockIntervalMs() {
+      return feed.getMinBlockIntervalMs();
+    }
+
+    @Override
     public long getSubmissionDelayMs() {
       return feed.getSubmissionDelayMs();
     }

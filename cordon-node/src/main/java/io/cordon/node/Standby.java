@@ -381,6 +381,7 @@ final class Standby implements LogApplication {
     return FeedPage.newBuilder()
         .setBlockDelayMs((int) forecast.delayMs())
         .setBlockIntervalMs((int) forecast.intervalMs())
+        .setMinBlockIntervalMs((int) forecast.minIntervalMs())
         .setColdStart(log.isColdStarting())
         .setTimelineId(position.timelineId())
         .setTimelineFirstCommitIndex(position.firstCommitIndex())

@@ -31,11 +31,13 @@ public final class PayloadLimits {
   /** A record's field tag and length. */
   private static final int FRAMING_BYTES = 4;
 
-  private static final int MIN_PAYLOAD_BYTES = 12 << 10;
+  /** Each domain gets at least its share of this many votes a round, within the next two limits. */
+  private static final int MIN_ROUND_VOTES = 6_400;
 
-  /**
-   * A payload has room for its quota of votes of this size, or for other records in their place.
-   */
+  private static final int MIN_SHARE_VOTES = 160;
+  private static final int MAX_SHARE_VOTES = 256;
+
+  /** A payload has room for votes of this size, or for other records in their place. */
   private static final int TYPICAL_VOTE_BYTES = 48;
 
   /**
@@ -76,8 +78,7 @@ public final class PayloadLimits {
    * every proposer in every second round, which is the highest rate that probes can demand.
    */
   public int getQuota(PayloadSection section, Roster roster) {
-    long domainReplicaCount =
-        Math.max(maxPinnedCount, replicaCount / roster.getActiveDomains().size());
+    long domainReplicaCount = countDomainReplicas(roster);
     long domainCopyCount = hasLearners ? countDomainCopies(roster) : 0;
     return switch (section) {
       case VOTES ->
@@ -100,11 +101,21 @@ public final class PayloadLimits {
   }
 
   /**
-   * Returns the size limit of a payload. The sections share it, so they cannot all fill their
-   * quotas at once.
+   * Returns the size limit of a payload, which hostile domains can fill in every round. It holds
+   * one vote of each copy, or all that probes can demand of the members. The sections share it, so
+   * they cannot all fill their quotas at once.
    */
   public int getMaxPayloadBytes(Roster roster) {
-    return Math.max(MIN_PAYLOAD_BYTES, getQuota(PayloadSection.VOTES, roster) * TYPICAL_VOTE_BYTES);
+    long neededVoteCount =
+        Math.max(countDomainCopies(roster), countDomainReplicas(roster) * (meanGroupSize - 1) / 2);
+    return TYPICAL_VOTE_BYTES
+        * Math.clamp(
+            Math.max(configuredVoteQuota, neededVoteCount),
+            Math.clamp(
+                MIN_ROUND_VOTES / roster.getActiveDomains().size(),
+                MIN_SHARE_VOTES,
+                MAX_SHARE_VOTES),
+            MAX_VOTE_QUOTA);
   }
 
   /**
@@ -155,6 +166,10 @@ public final class PayloadLimits {
         }
       }
     }
+  }
+
+  private long countDomainReplicas(Roster roster) {
+    return Math.max(maxPinnedCount, replicaCount / roster.getActiveDomains().size());
   }
 
   private long countDomainCopies(Roster roster) {

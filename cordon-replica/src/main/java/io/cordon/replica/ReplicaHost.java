@@ -241,7 +241,8 @@ public final class ReplicaHost {
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
   public void onRequest(ClientConnection connection, ClientMessage message) {
-    intake.acceptCall(new ClientCall(connection, message, requestStatistics.startRequest()));
+    intake.acceptCall(
+        new ClientCall(connection, message, context.getNowMs(), requestStatistics.startRequest()));
   }
 
   /** Keeps the key with which a client session tags its requests for this host. */

@@ -316,6 +316,11 @@ public final class ReplicaHarness {
     }
 
     @Override
+    public long getMinBlockIntervalMs() {
+      return log.minBlockIntervalMs;
+    }
+
+    @Override
     public long getSubmissionDelayMs() {
       return 0;
     }

@@ -49,6 +49,7 @@ public final class ScriptedLog {
   BiPredicate<Integer, Payload> filter = (host, payload) -> true;
 
   public long roundIntervalMs = 20;
+  public long minBlockIntervalMs = 20;
   boolean halted;
   long restartView;
 

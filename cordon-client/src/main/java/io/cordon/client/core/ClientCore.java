@@ -345,6 +345,7 @@ public final class ClientCore {
             .setCallId(pending.callId)
             .setRequest(pending.request)
             .setAdmission(send.admission())
+            .setTimeoutMs(Math.clamp(pending.expiryMs - nowMs, 1, Integer.MAX_VALUE))
             .setTags(
                 tagger.createTags(
                     pending.request.getRequest(),

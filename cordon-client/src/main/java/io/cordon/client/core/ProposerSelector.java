@@ -22,7 +22,7 @@ import java.util.function.IntPredicate;
  */
 final class ProposerSelector {
   /** At this rate, client traffic takes a tenth of a small host's core. */
-  static final int REQUESTS_PER_SECOND_PER_PROPOSER = 200;
+  static final int REQUESTS_PER_SECOND_PER_PROPOSER = 250;
 
   /** An object spreads only until each part is a third of a member's average load. */
   private static final int PARTS_PER_HOST = 3;

@@ -5,7 +5,7 @@ package io.cordon.client.core;
  * the rate of heights times the mean size of a batch.
  */
 final class RequestRate {
-  private static final long WINDOW_MS = 500;
+  private static final long WINDOW_MS = 2_000;
   private static final double WINDOW_WEIGHT = 0.5;
 
   private long startHeight;

@@ -237,8 +237,10 @@ final class RetryPolicy {
         && proposers.getOvertakenMs(pending.getObject(), waiting.lastSendMs) > 0;
   }
 
+  /** All hosts of a blocked group are silent, and each would get a copy of every request. */
   private boolean isSilent(int host, int nextHost, long nowMs) {
-    return health.getSilenceMs(host) >= hedging.getMaxSilenceMs()
+    return (health.getSilenceMs(host) >= hedging.getMaxSilenceMs()
+            && health.getSilenceMs(nextHost) < hedging.getMaxSilenceMs())
         || (health.isSuspected(host)
             && !health.hasRecentReceipt(host, nowMs)
             && health.hasRecentReceipt(nextHost, nowMs));

@@ -19,9 +19,9 @@ class ProposerSelectorTest {
   @ValueSource(ints = {5, 72, 250})
   void aHighRateSpreadsAnObjectAtAnyBatchSizeAndALowOneMergesItAgain(int batchSize) {
     assertThat(countProposers()).isEqualTo(1);
-    recordBatches(batchSize, 560, 2_000);
+    recordBatches(batchSize, 700, 8_000);
     assertThat(countProposers()).isEqualTo(3);
-    recordBatches(4, 100, 2_000);
+    recordBatches(4, 100, 8_000);
     assertThat(countProposers()).isEqualTo(1);
   }
 
@@ -29,7 +29,7 @@ class ProposerSelectorTest {
   void aHighRateInAnEmptyViewLeavesAProposerForTheNextView() {
     int expectedHost = selector.findFirstHost(view, selector.takeTurn(view), 0).orElseThrow();
     selector.selectNextHost(view.toBuilder().setNumber(2).clearMembers().build(), _ -> false, 0);
-    recordBatches(500, 50_000, 1_000);
+    recordBatches(500, 50_000, 3_000);
     View nextView = view.toBuilder().setNumber(3).build();
     assertThat(selector.findFirstHost(nextView, selector.takeTurn(nextView), 1_000))
         .hasValue(expectedHost);

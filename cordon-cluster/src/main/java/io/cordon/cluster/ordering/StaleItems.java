@@ -7,6 +7,7 @@ import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderChain;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Vote;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,22 @@ public final class StaleItems {
     };
   }
 
+  /** Returns whether a tally that a member or its proposer holds already has {@code vote}. */
+  public boolean isCounted(Vote vote) {
+    if (vote.getBatchDigest().size() != Digests.DIGEST_BYTES
+        || !(state.findGroupOfReplica(vote.getReplicaId()) instanceof GroupState group)) {
+      return false;
+    }
+    VoteTallies.Key key = new VoteTallies.Key(vote);
+    if (!(group.tallies.findTally(key) instanceof VoteTallies.Tally tally)) {
+      return false;
+    }
+    return group.findMember(vote.getReplicaId()) instanceof MemberState member
+        ? (tally.voterMask() & member.voterMask) != 0
+        : findLearner(group, vote.getReplicaId()) instanceof CandidateRecord.Builder learner
+            && group.tallies.collectStorageDomains(key).get(learner.getMember().getDomain());
+  }
+
   private boolean isStaleVote(Vote vote) {
     GroupState group = state.findGroupOfReplica(vote.getReplicaId());
     MemberState voter = group == null ? null : group.findMember(vote.getReplicaId());
@@ -42,7 +59,7 @@ public final class StaleItems {
     }
     VoteTallies.Key key = new VoteTallies.Key(vote);
     return vote.getExpiryMs() < state.getLogTimeMs()
-        || (voter != null && (group.tallies.getVoterMask(key) & voter.voterMask) != 0)
+        || isCounted(vote)
         || group.chain.findHeight(key.batchDigest()) != OrderChain.NO_HEIGHT;
   }
 

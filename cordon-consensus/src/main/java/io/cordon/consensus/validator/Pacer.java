@@ -86,7 +86,7 @@ final class Pacer {
     long roundMs = Math.max(intervalMs, medianDelayMs);
     return intervalMs > interval.getIntervalMs()
         ? BlockForecast.IDLE
-        : new BlockForecast(Math.max(0, proposalTimeMs + roundMs - nowMs), roundMs);
+        : new BlockForecast(Math.max(0, proposalTimeMs + roundMs - nowMs), roundMs, intervalMs);
   }
 
   long getMedianDelayMs() {

@@ -69,8 +69,8 @@ final class BlockLimitsTest {
   void limitFollowsTheGroupSize() {
     TestCluster.Builder builder = TestCluster.newBuilder().setDomains(40, 1);
 
-    assertThat(getMaxPayloadBytes(builder.setObjects(300, 7).build())).isEqualTo(14_400);
-    assertThat(getMaxPayloadBytes(builder.setObjects(300, 20).build())).isEqualTo(72_000);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 7).build())).isEqualTo(7_680);
+    assertThat(getMaxPayloadBytes(builder.setObjects(300, 20).build())).isEqualTo(68_400);
   }
 
   private static int getMaxPayloadBytes(TestCluster keys) {

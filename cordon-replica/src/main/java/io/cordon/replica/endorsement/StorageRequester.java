@@ -139,10 +139,8 @@ public final class StorageRequester {
             + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
     for (int host : selectEndorsers()) {
       proposal.askedDomains.set(context.clusterState.getRoster().getDomainOf(host));
-      context.endorsementTasks.runTaskUnlessBusy(
-          () ->
-              context.outbox.sendEndorsement(
-                  host, EndorsementMessage.newBuilder().addProposals(proposal.batch)));
+      context.outbox.sendEndorsement(
+          host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
     }
   }
 

@@ -25,6 +25,11 @@ public interface ReplicaOutputs {
   long getSubmissionDelayMs();
 
   /**
+   * Returns the round interval that the validators' processors allow, or 0 while the log is idle.
+   */
+  long getMinBlockIntervalMs();
+
+  /**
    * Asks the domain's validator, whose answer may be lost. See {@code ReplicaHost#onOrderStatus}.
    */
   void sendOrderQuery(OrderQuery query);

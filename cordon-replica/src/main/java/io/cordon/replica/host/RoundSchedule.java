@@ -31,17 +31,13 @@ public final class RoundSchedule {
     this.context = context;
   }
 
-  /**
-   * Returns how long a busy host holds its proposals back, because each bundle costs every copy two
-   * packets.
-   */
+  /** Returns how long the host holds its proposals back, so that they share a bundle. */
   public long getBackoffMs() {
-    if (!context.load.isBusy()) {
+    int roundCount = countRoundsPerBundle();
+    if (roundCount == 1) {
       return 0;
     }
     long roundMs = getRoundMs();
-    int roundCount =
-        context.load.isSaturated() ? SATURATED_ROUNDS_PER_BUNDLE : BUSY_ROUNDS_PER_BUNDLE;
     long remainingMs = lastBundleMs + roundCount * roundMs - context.getNowMs();
     if (remainingMs <= 0) {
       return 0;
@@ -49,6 +45,24 @@ public final class RoundSchedule {
     long delayMs = getProposalDelayMs(lastBundleMs);
     return delayMs
         + Math.max(0, Math.floorDiv(remainingMs - delayMs + roundMs / 2, roundMs)) * roundMs;
+  }
+
+  /**
+   * A bundle costs every copy two packets, and every standby a vote of each copy. A request waits
+   * for half the interval between bundles but for five rounds, so it gains from fewer bundles as
+   * soon as the validators' processors lengthen the rounds. See journal/rounds-with-learners.md.
+   */
+  private int countRoundsPerBundle() {
+    long configuredMs = context.cluster.getParameters().getRoundIntervalMs();
+    // A standby's own load includes the log.
+    long excessMs =
+        context.clusterState.getRoster().isStandby(context.localHost)
+            ? 0
+            : context.outputs.getMinBlockIntervalMs() - configuredMs;
+    if (context.load.isSaturated() || excessMs >= configuredMs / 4 + 1) {
+      return SATURATED_ROUNDS_PER_BUNDLE;
+    }
+    return context.load.isBusy() || excessMs > 0 ? BUSY_ROUNDS_PER_BUNDLE : 1;
   }
 
   public void recordProposal() {

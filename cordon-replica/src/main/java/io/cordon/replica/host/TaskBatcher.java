@@ -12,7 +12,7 @@ public final class TaskBatcher {
   private static final long MAX_DELAY_MS = 50;
 
   /** Is added in proportion to the load, so that more work causes larger frames and not more. */
-  private static final long SATURATED_DELAY_MS = 200;
+  private static final long SATURATED_DELAY_MS = 50;
 
   private final ReplicaContext context;
   private List<Runnable> tasks = new ArrayList<>();
@@ -27,15 +27,6 @@ public final class TaskBatcher {
       long delayMs = context.feed.getRoundIntervalMs() / BATCHES_PER_ROUND;
       long loadDelayMs = (long) (SATURATED_DELAY_MS * Math.min(1, context.load.getSaturation()));
       context.environment.schedule(Math.min(MAX_DELAY_MS, delayMs) + loadDelayMs, this::runTasks);
-    }
-  }
-
-  /** Runs {@code task} at once, or on a busy host with the next batch. */
-  public void runTaskUnlessBusy(Runnable task) {
-    if (context.load.isBusy()) {
-      addTask(task);
-    } else {
-      task.run();
     }
   }
 

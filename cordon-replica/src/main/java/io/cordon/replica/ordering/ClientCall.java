@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.replica.host.ReplicaContext;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class ClientCall {
   public final SignedRequest request;
   final Admission admission;
   private final long callId;
+  private final long expiryMs;
   private final RequestTags tags;
   private final Consumer<ManagerMessage> replyRecorder;
 
@@ -42,12 +44,16 @@ public final class ClientCall {
   private @Nullable CreditWindow window;
 
   public ClientCall(
-      ClientConnection connection, ClientMessage message, Consumer<ManagerMessage> replyRecorder) {
+      ClientConnection connection,
+      ClientMessage message,
+      long nowMs,
+      Consumer<ManagerMessage> replyRecorder) {
     this.replyRecorder = replyRecorder;
     this.connection = connection;
     callId = message.getCallId();
     request = message.getRequest();
     admission = message.getAdmission();
+    expiryMs = message.getTimeoutMs() > 0 ? nowMs + message.getTimeoutMs() : Long.MAX_VALUE;
     RequestTags tags = message.getTags();
     boolean wellFormed =
         tags.getHostsCount() <= Limits.MAX_DOMAINS
@@ -71,6 +77,12 @@ public final class ClientCall {
 
   public int getObject() {
     return request.getRequest().getObject();
+  }
+
+  /** Returns whether the client has stopped waiting, or the request can no longer execute. */
+  boolean isExpired(ReplicaContext context) {
+    return context.getNowMs() >= expiryMs
+        || request.getRequest().getDeadlineMs() <= context.clusterState.getLogTimeMs();
   }
 
   /** A credit stands for one request of up to 1 KiB. */

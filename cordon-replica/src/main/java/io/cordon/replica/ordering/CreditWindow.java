@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
 final class CreditWindow {
   /** The latency up to which credits are issued. */
   enum Target {
-    IDLE(/* minLatencyMs= */ 1_500, /* hostFloor= */ 256),
-    BUSY(/* minLatencyMs= */ 1_200, /* hostFloor= */ 48),
+    IDLE(/* minLatencyMs= */ 3_000, /* hostFloor= */ 256),
+    BUSY(/* minLatencyMs= */ 2_400, /* hostFloor= */ 48),
     OVERLOAD(/* minLatencyMs= */ 600, /* hostFloor= */ 0);
 
     private final long minLatencyMs;
@@ -30,7 +30,8 @@ final class CreditWindow {
 
   private static final double RATE_PERIOD_MS = 1_500;
 
-  private static final double INHERITED_SHARE = 0.25;
+  private static final double PROVEN_PERIOD_MS = 16_000;
+  private static final double INHERITED_SHARE = 0.5;
   private static final int MIN_BASE_ROUNDS = 4;
   private static final int BASE_FACTOR = 4;
   private static final long OVERLOAD_BACKLOG_MS = 300;
@@ -60,6 +61,9 @@ final class CreditWindow {
 
   /** The same for the requests that the object has executed, whoever proposed them. */
   private double executedCount;
+
+  /** The recent maximum of {@link #completedCredits} and of a share of {@link #executedCount}. */
+  private double provenCredits;
 
   private long executedAtMs;
   private long progressMs;
@@ -152,6 +156,10 @@ final class CreditWindow {
     long elapsedMs = context.getNowMs() - executedAtMs;
     executedAtMs += elapsedMs;
     executedCount = executedCount * StrictMath.exp(-elapsedMs / RATE_PERIOD_MS) + requestCount;
+    provenCredits =
+        Math.max(
+            provenCredits * StrictMath.exp(-elapsedMs / PROVEN_PERIOD_MS),
+            Math.max(completedCredits, INHERITED_SHARE * executedCount));
   }
 
   /** The objects of this host that wait for credits share the floor. */
@@ -166,11 +174,9 @@ final class CreditWindow {
         Math.max(
             MIN_CREDITS,
             floorFactor * target.hostFloor / Math.max(1, context.load.getBacklogCount()));
-    // A proposer that takes over a busy object must not start from the floor.
+    // Neither a slow log nor a change of the proposer makes the window start from the floor.
     double credits =
-        target == Target.OVERLOAD
-            ? completedCredits
-            : Math.max(completedCredits, INHERITED_SHARE * executedCount);
+        target == Target.OVERLOAD ? completedCredits : Math.max(completedCredits, provenCredits);
     return Math.min(MAX_CREDITS, floor + (int) (credits * getLatencyMs(target) / RATE_PERIOD_MS));
   }
 

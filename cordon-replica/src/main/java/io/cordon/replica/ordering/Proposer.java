@@ -420,10 +420,10 @@ public final class Proposer {
   }
 
   private void retryCall(ClientCall call) {
-    if (call.request.getRequest().getDeadlineMs() > context.clusterState.getLogTimeMs()) {
-      calls.requeueCall(call, context.getNowMs());
-    } else {
+    if (call.isExpired(context)) {
       abandonCall(call);
+    } else {
+      calls.requeueCall(call, context.getNowMs());
     }
   }
 

@@ -124,9 +124,7 @@ final class WaitingCalls {
     refuseOldest(
         isLate.and(
             waiter ->
-                nowMs - waiter.arrivalMs() >= MAX_WAIT_MS
-                    || waiter.call().request.getRequest().getDeadlineMs()
-                        < context.clusterState.getLogTimeMs()),
+                nowMs - waiter.arrivalMs() >= MAX_WAIT_MS || waiter.call().isExpired(context)),
         STALLED);
   }
 
