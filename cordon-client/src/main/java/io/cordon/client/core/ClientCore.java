@@ -13,6 +13,7 @@ import io.cordon.client.core.PendingRequest.Progress;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ReceiptReplies;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.ClientMessage;
@@ -178,6 +179,10 @@ public final class ClientCore {
   }
 
   public void onMessage(int host, ManagerMessage message) {
+    ReceiptReplies.splitReplies(message, reply -> onReply(host, reply));
+  }
+
+  private void onReply(int host, ManagerMessage message) {
     PendingRequest pending = pendingRequests.get(message.getCallId());
     if (pending == null) {
       auditor.onResult(host, message.getAuditResult());
@@ -345,6 +350,7 @@ public final class ClientCore {
             .setCallId(pending.callId)
             .setRequest(pending.request)
             .setAdmission(send.admission())
+            .setAcceptsFurtherReceipts(true)
             .setTimeoutMs(Math.clamp(pending.expiryMs - nowMs, 1, Integer.MAX_VALUE))
             .setTags(
                 tagger.createTags(
@@ -432,27 +438,12 @@ public final class ClientCore {
       failAttempt(pending, attempt, Progress.FAILED, "the ordered copy had " + status);
       return;
     }
-    long nowMs = environment.getMonotonicTimeMs();
-    long latencyMs = nowMs - attempt.firstSendMs;
-    View view = state.getView(pending.getObject());
-    boolean slow = latencyMs > hedging.getHedgeDelayMs(view, nowMs);
-    // Every proposer of a saturated group is slow, and a change would only start another queue.
-    boolean saturated =
-        pushback.isQuorumRefusing(
-            RefusalReason.REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), view, nowMs);
-    health.recordSuccess(attempt.host, attempt.firstSendMs, nowMs, !saturated && slow);
-    if (attempt.admission == Admission.ADMISSION_IF_IDLE && !slow) {
-      pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
-    }
-    hedging.recordLatency(attempt.host, latencyMs, nowMs);
-    hedging.recordReceipt(receipt.getPath().getLeafCount(), nowMs);
-    for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
-      if (!saturated || !health.hasRecentReceipt(overtaken.host, nowMs)) {
-        health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
-      }
-    }
-    pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
-    proposers.recordReceipt(receipt, attempt.host, attempt.firstSendMs, nowMs);
+    retries.recordReceipt(
+        pending,
+        attempt,
+        receipt,
+        state.getView(pending.getObject()),
+        environment.getMonotonicTimeMs());
     auditor.addReceipt(state, pending, receipt);
     pending.observer.onReceiptVerified(getHostName(attempt.host));
     completeRequest(pending, outcome);

@@ -7,6 +7,7 @@ import io.cordon.client.core.PendingRequest.Attempt;
 import io.cordon.client.core.PendingRequest.Progress;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Admission;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
@@ -146,6 +147,28 @@ final class RetryPolicy {
     return overdue && tryAcquirePass(pending, last, view, nowMs)
         ? new Send(selectAnyHost(pending, view, nowMs), pending.getFailoverAdmission())
         : null;
+  }
+
+  /** Updates what the policy knows of the hosts, after {@code attempt} has ended the request. */
+  void recordReceipt(
+      PendingRequest pending, Attempt attempt, Receipt receipt, View view, long nowMs) {
+    long latencyMs = nowMs - attempt.firstSendMs;
+    boolean slow = latencyMs > hedging.getHedgeDelayMs(view, nowMs);
+    // Every proposer of a saturated group is slow, and a change would only start another queue.
+    boolean saturated = isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
+    health.recordSuccess(attempt.host, attempt.firstSendMs, nowMs, !saturated && slow);
+    if (attempt.admission == Admission.ADMISSION_IF_IDLE && !slow) {
+      pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
+    }
+    hedging.recordLatency(attempt.host, latencyMs, nowMs);
+    hedging.recordReceipt(receipt.getPath().getLeafCount(), nowMs);
+    for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {
+      if (!saturated || !health.hasRecentReceipt(overtaken.host, nowMs)) {
+        health.recordFailure(overtaken.host, overtaken.firstSendMs, nowMs);
+      }
+    }
+    pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
+    proposers.recordReceipt(receipt, attempt.host, attempt.firstSendMs, nowMs);
   }
 
   /** Returns whether q hosts have rejected the request, and no learner need confirm that. */

@@ -114,8 +114,9 @@ public final class AdmissionQueue {
     admitCalls();
   }
 
-  void recordExecuted(int requestCount) {
-    window.recordExecuted(requestCount);
+  /** Follows each batch. {@code foreignRequestCount} is 0 for this proposer's own. */
+  void recordExecuted(int foreignRequestCount) {
+    window.recordExecuted(foreignRequestCount);
   }
 
   /** Refuses every waiting call, because this copy cannot propose. */

@@ -29,6 +29,7 @@ public final class ClientCall {
   final Admission admission;
   private final long callId;
   private final long expiryMs;
+  private final boolean acceptsFurtherReceipts;
   private final RequestTags tags;
   private final Consumer<ManagerMessage> replyRecorder;
 
@@ -53,6 +54,7 @@ public final class ClientCall {
     callId = message.getCallId();
     request = message.getRequest();
     admission = message.getAdmission();
+    acceptsFurtherReceipts = message.getAcceptsFurtherReceipts();
     expiryMs = message.getTimeoutMs() > 0 ? nowMs + message.getTimeoutMs() : Long.MAX_VALUE;
     RequestTags tags = message.getTags();
     boolean wellFormed =
@@ -96,8 +98,12 @@ public final class ClientCall {
     newWindow.acquireCredits(this);
   }
 
-  void sendReceipt(Receipt.Builder receipt) {
-    sendReply(ManagerMessage.newBuilder().setReceipt(receipt));
+  void sendReceipt(Receipt.Builder receipt, ReceiptSender sender) {
+    sendReply(
+        ManagerMessage.newBuilder().setReceipt(receipt),
+        acceptsFurtherReceipts
+            ? message -> sender.addReply(connection, message)
+            : this::sendMessage);
   }
 
   /** Refuses the call, unless it was forwarded: then it may still execute. */
@@ -129,6 +135,10 @@ public final class ClientCall {
   }
 
   private void sendReply(ManagerMessage.Builder reply) {
+    sendReply(reply, this::sendMessage);
+  }
+
+  private void sendReply(ManagerMessage.Builder reply, Consumer<ManagerMessage> sender) {
     if (answered) {
       return;
     }
@@ -140,6 +150,10 @@ public final class ClientCall {
     }
     ManagerMessage message = reply.setCallId(callId).build();
     replyRecorder.accept(message);
+    sender.accept(message);
+  }
+
+  private void sendMessage(ManagerMessage message) {
     connection.send(message.toByteString());
   }
 }

@@ -59,10 +59,10 @@ final class CreditWindow {
   /** The credits of the certified calls, decayed with {@link #RATE_PERIOD_MS}. */
   private double completedCredits;
 
-  /** The same for the requests that the object has executed, whoever proposed them. */
+  /** The same for the executed requests of the other proposers. */
   private double executedCount;
 
-  /** The recent maximum of {@link #completedCredits} and of a share of {@link #executedCount}. */
+  /** The recent maximum of {@link #completedCredits} plus a share of {@link #executedCount}. */
   private double provenCredits;
 
   private long executedAtMs;
@@ -152,14 +152,15 @@ final class CreditWindow {
     }
   }
 
-  void recordExecuted(int requestCount) {
+  void recordExecuted(int foreignRequestCount) {
     long elapsedMs = context.getNowMs() - executedAtMs;
     executedAtMs += elapsedMs;
-    executedCount = executedCount * StrictMath.exp(-elapsedMs / RATE_PERIOD_MS) + requestCount;
+    executedCount =
+        executedCount * StrictMath.exp(-elapsedMs / RATE_PERIOD_MS) + foreignRequestCount;
     provenCredits =
         Math.max(
             provenCredits * StrictMath.exp(-elapsedMs / PROVEN_PERIOD_MS),
-            Math.max(completedCredits, INHERITED_SHARE * executedCount));
+            completedCredits + INHERITED_SHARE * executedCount);
   }
 
   /** The objects of this host that wait for credits share the floor. */

@@ -124,7 +124,8 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
-    admission.recordExecuted(executed.results().size());
+    admission.recordExecuted(
+        pendingBatches.containsKey(entry.getBatchDigest()) ? 0 : executed.results().size());
     lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
 
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
@@ -393,11 +394,13 @@ public final class Proposer {
     if (!pendingBatches.remove(pending.getDigest(), pending)) {
       return;
     }
+    ReceiptSender sender = new ReceiptSender();
     for (int index = 0; index < pending.calls.size(); index++) {
       ClientCall call = pending.calls.get(index);
       calls.finishCall(call);
-      call.sendReceipt(outcome.createReceipt(index, signatures));
+      call.sendReceipt(outcome.createReceipt(index, signatures), sender);
     }
+    sender.flushReplies();
     context.metrics.receipts.accept(pending.calls.size());
     // The group answers again, so a new batch is faster than probes for those that it has missed.
     for (PendingBatch earlier : List.copyOf(unorderedBatches.values())) {

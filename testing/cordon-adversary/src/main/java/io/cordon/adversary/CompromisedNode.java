@@ -5,7 +5,10 @@ import io.cordon.adversary.Behavior.PeerMessageSink;
 import io.cordon.consensus.LogApplication;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.node.Node;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.ReceiptReplies;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -104,7 +107,9 @@ public final class CompromisedNode implements EventHandler {
 
     @Override
     public void send(ByteString message) {
-      replies.accept(message);
+      ReceiptReplies.splitReplies(
+          Messages.parseTrusted(ManagerMessage.parser(), message),
+          reply -> replies.accept(reply.toByteString()));
     }
 
     @Override
