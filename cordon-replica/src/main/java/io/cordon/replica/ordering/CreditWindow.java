@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
 final class CreditWindow {
   /** The latency up to which credits are issued. */
   enum Target {
-    IDLE(/* minLatencyMs= */ 3_000, /* hostFloor= */ 256),
-    BUSY(/* minLatencyMs= */ 2_400, /* hostFloor= */ 48),
+    IDLE(/* minLatencyMs= */ 1_500, /* hostFloor= */ 256),
+    BUSY(/* minLatencyMs= */ 1_200, /* hostFloor= */ 48),
     OVERLOAD(/* minLatencyMs= */ 600, /* hostFloor= */ 0);
 
     private final long minLatencyMs;
@@ -70,6 +70,11 @@ final class CreditWindow {
   private long decayedAtMs;
   private long lastReceiptMs = Long.MIN_VALUE / 2;
   private long lastGapMs = 1;
+  private long stallEndMs = Long.MIN_VALUE;
+
+  /** The latency of the last certified call, or 0 if it waited through a stall. */
+  private long lastLatencyMs;
+
   private int usedCredits;
   private boolean backlogged;
 
@@ -125,6 +130,7 @@ final class CreditWindow {
     if (gapMs >= STALL_MS && lastGapMs < STALL_MS / 2) {
       // A stall says nothing about the rate after it.
       decayedAtMs = lastReceiptMs;
+      stallEndMs = lastReceiptMs;
     } else {
       progressMs += gapMs < STALL_MS ? gapMs : 0;
       decayCompletedCredits();
@@ -135,6 +141,7 @@ final class CreditWindow {
     if (admissionTimesMs.get(call) instanceof Long admittedAtMs) {
       long latencyMs = Math.max(1, lastReceiptMs - admittedAtMs);
       context.load.recordLatency(latencyMs);
+      lastLatencyMs = admittedAtMs >= stallEndMs ? latencyMs : 0;
       if (!backlogged && gapMs < STALL_MS) {
         usualLatencyMs += gapMs / USUAL_LATENCY_PERIOD_MS * (latencyMs - usualLatencyMs);
       }
@@ -178,7 +185,12 @@ final class CreditWindow {
     // Neither a slow log nor a change of the proposer makes the window start from the floor.
     double credits =
         target == Target.OVERLOAD ? completedCredits : Math.max(completedCredits, provenCredits);
-    return Math.min(MAX_CREDITS, floor + (int) (credits * getLatencyMs(target) / RATE_PERIOD_MS));
+    // A fault raises the latency at any load, and fewer calls would only leave the hosts idle.
+    long latencyMs =
+        target == Target.OVERLOAD || context.load.isSaturated()
+            ? getLatencyMs(target)
+            : Math.max(getLatencyMs(target), Math.min(2 * lastLatencyMs, BLOCKED_MS));
+    return Math.min(MAX_CREDITS, floor + (int) (credits * latencyMs / RATE_PERIOD_MS));
   }
 
   int getFreeCredits(Target target) {

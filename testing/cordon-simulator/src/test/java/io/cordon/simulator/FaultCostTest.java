@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** A slow log or a blocked group must not multiply the work for each request. */
 class FaultCostTest {
-  private static final int REQUESTS_PER_SECOND = 400;
+  private static final int REQUESTS_PER_SECOND = 300;
 
   @Test
   void validatorsThatLimitTheRoundsGetABundleInEveryThird() {
@@ -74,7 +74,7 @@ class FaultCostTest {
     Simulation simulation =
         FailureCaseTest.createSimulation(
             TestCluster.newBuilder()
-                .setDomains(4, 7)
+                .setDomains(4, 16)
                 .setObjects(2, 4)
                 .setParameters(Limits.DEFAULT_PARAMETERS)
                 .build());
