@@ -10,3 +10,7 @@ fewer anchors or a shorter interval shorten a request? Pauses and packet costs e
 ## Second run
 
 **Question.** Without repeats of counted votes, with half the payload limit and with the clients' new routing, do `flood` and `silent` still fail requests? Do three anchors matter under a flood? What saturates first in a ramp?
+
+## Third run
+
+**Question.** With cheaper pages, paced sources and bounded retries in blocked groups, does the main job fail no request with 100 million prescriptions? What do `silent`, `flood` and `withhold-replies` cost then, and what limits a load machine?

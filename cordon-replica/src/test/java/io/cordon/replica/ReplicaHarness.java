@@ -317,7 +317,7 @@ public final class ReplicaHarness {
 
     @Override
     public long getMinBlockIntervalMs() {
-      return log.minBlockIntervalMs;
+      return 0;
     }
 
     @Override

@@ -49,7 +49,6 @@ public final class ScriptedLog {
   BiPredicate<Integer, Payload> filter = (host, payload) -> true;
 
   public long roundIntervalMs = 20;
-  public long minBlockIntervalMs = 20;
   boolean halted;
   long restartView;
 
