@@ -10,14 +10,16 @@ final class ClockQueue {
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
-  private final long capacityBytes;
+  final byte id;
+  final long capacityBytes;
   private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
   private long usedBytes;
 
   /** The nodes in {@link #queue} that are already unloaded. */
   private int unloadedCount;
 
-  ClockQueue(long capacityBytes) {
+  ClockQueue(int id, long capacityBytes) {
+    this.id = (byte) id;
     this.capacityBytes = capacityBytes;
   }
 
@@ -34,10 +36,10 @@ final class ClockQueue {
     usedBytes += node.cachedBytes;
     // Only a second access protects a node, so that one-time reads do not displace the busy nodes.
     node.referenced = false;
-    if (node.queued) {
+    if (node.queueId == id) {
       unloadedCount--;
     } else {
-      node.queued = true;
+      node.queueId = id;
       queue.addLast(node);
     }
     evictNodes();
@@ -50,8 +52,8 @@ final class ClockQueue {
     }
     unloadNode(node);
     if (++unloadedCount > queue.size() / 4) {
-      queue.forEach(queuedNode -> queuedNode.queued = queuedNode.cachedBytes != 0);
-      queue.removeIf(queuedNode -> !queuedNode.queued);
+      queue.forEach(queuedNode -> queuedNode.queueId = queuedNode.cachedBytes == 0 ? 0 : id);
+      queue.removeIf(queuedNode -> queuedNode.queueId == 0);
       unloadedCount = 0;
     }
   }
@@ -59,13 +61,13 @@ final class ClockQueue {
   private void evictNodes() {
     while (usedBytes > capacityBytes && queue.pollFirst() instanceof TrieNode node) {
       if (node.cachedBytes == 0) {
-        node.queued = false;
+        node.queueId = 0;
         unloadedCount--;
       } else if (node.referenced) {
         node.referenced = false;
         queue.addLast(node);
       } else {
-        node.queued = false;
+        node.queueId = 0;
         unloadNode(node);
       }
     }

@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * exists. A later read gives the right answer or throws {@link StateReadException}.
  */
 public final class StoredStates {
+  private static final double WRITE_SHARE_WEIGHT = 0.25;
+
   final PageStore store;
   private final NodeCache cache;
   private final TrieReader reader = new TrieReader(this);
   private final AtomicLong failedReadCount = new AtomicLong();
   private TrieNode lastWrittenRoot = Page.EMPTY;
+
+  /** A moving average of this copy's share of the nodes that the host writes. */
+  private double writeShare;
+
+  private long lastHostWrittenCount;
+  private volatile boolean hot;
 
   public StoredStates(PageStore store, NodeCache cache) {
     this.store = store;
@@ -46,8 +54,8 @@ public final class StoredStates {
     if (state.reader.store != this) {
       return openState(state.getRoot());
     }
-    removeReplacedNodes(lastWrittenRoot, state.rootNode, 0);
-    addWrittenNodes(state.rootNode, 0);
+    removeReplacedNodes(lastWrittenRoot, state.rootNode);
+    updateHotness(state.rootNode, addWrittenNodes(state.rootNode, 0));
     lastWrittenRoot = state.rootNode;
     return state;
   }
@@ -60,7 +68,7 @@ public final class StoredStates {
   /** Loads {@code node}, and returns a copy whose content no eviction removes. */
   TrieNode loadNode(TrieNode node, NodePosition position) {
     TrieNode loadedCopy = readNode(position, node.getHash());
-    cache.loadNode(node, loadedCopy, position.depth);
+    cache.loadNode(node, loadedCopy, position.depth, hot);
     return loadedCopy;
   }
 
@@ -88,30 +96,54 @@ public final class StoredStates {
     }
   }
 
-  private void addWrittenNodes(@Nullable TrieNode node, int depth) {
+  /** Returns the number of added nodes. */
+  private int addWrittenNodes(@Nullable TrieNode node, int depth) {
     if (node == null || node.entryCount == 0 || node.isStored()) {
-      return;
+      return 0;
     }
+    int nodeCount = 1;
     if (node instanceof Branch branch) {
-      addWrittenNodes(branch.left, depth + 1);
-      addWrittenNodes(branch.right, depth + 1);
+      nodeCount +=
+          addWrittenNodes(branch.left, depth + 1) + addWrittenNodes(branch.right, depth + 1);
     }
     if (depth > 0 && NodeRecord.startsRecord(node, depth)) {
-      cache.addNode(node, depth);
+      cache.addNode(node, depth, hot);
+    }
+    return nodeCount;
+  }
+
+  /** A hot state stays so down to half of the share, because loading it again is expensive. */
+  private void updateHotness(TrieNode root, int writtenCount) {
+    long hostWrittenCount = cache.addWrittenCount(writtenCount);
+    double share = (double) writtenCount / Math.max(1, hostWrittenCount - lastHostWrittenCount);
+    lastHostWrittenCount = hostWrittenCount;
+    writeShare += WRITE_SHARE_WEIGHT * (share - writeShare);
+    boolean wasHot = hot;
+    hot = cache.isHot(root.byteCount, wasHot ? 2 * writeShare : writeShare);
+    if (wasHot && !hot) {
+      removeLowerNodes(root, 0);
+    }
+  }
+
+  private void removeLowerNodes(@Nullable TrieNode node, int depth) {
+    if (node instanceof Branch branch) {
+      removeLowerNodes(branch.left, depth + 1);
+      removeLowerNodes(branch.right, depth + 1);
+    }
+    if (node != null && !NodeCache.isUpperGroup(node, depth)) {
+      cache.removeNode(node);
     }
   }
 
   /** Otherwise old versions would fill the cache, and displace parts of a state that fits it. */
-  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer, int depth) {
+  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer) {
     if (older == null || newer == null || older.equals(newer)) {
       return;
     }
     if (older instanceof Branch branch) {
-      removeReplacedNodes(
-          branch.left, newer instanceof Branch other ? other.left : Page.EMPTY, depth + 1);
-      removeReplacedNodes(
-          branch.right, newer instanceof Branch other ? other.right : Page.EMPTY, depth + 1);
+      removeReplacedNodes(branch.left, newer instanceof Branch other ? other.left : Page.EMPTY);
+      removeReplacedNodes(branch.right, newer instanceof Branch other ? other.right : Page.EMPTY);
     }
-    cache.removeNode(older, depth);
+    cache.removeNode(older);
   }
 }

@@ -36,8 +36,8 @@ abstract sealed class TrieNode permits Branch, Page {
   /** What the {@link NodeCache} has charged for the content, or 0. Its lock guards writes. */
   char cachedBytes;
 
-  /** Whether the cache's queue has this node. The cache's lock guards it. */
-  boolean queued;
+  /** The {@link ClockQueue} that has this node, or 0. The cache's lock guards it. */
+  byte queueId;
 
   /** Whether the node was read since the cache last examined it. A lost update is harmless. */
   boolean referenced;

@@ -123,6 +123,32 @@ class StoredStatesTest {
   }
 
   @Test
+  void aStateIsCachedWhollyOnlyWhileItHasMostOfTheWrites() throws IOException {
+    MemoryPageStore store = new MemoryPageStore();
+    NodeCache cache = new NodeCache(14 << 20);
+    StoredStates states = new StoredStates(store, cache);
+    ObjectState state = states.writeState(buildState(30_000, 200, Entry.NEVER_EXPIRES));
+    for (int step = 0; step < 10; step++) {
+      state = states.writeState(writeValue(state, step, 1));
+    }
+    readAllKeys(state);
+    store.readCount = 0;
+    readAllKeys(state);
+    assertThat(store.readCount).isZero();
+
+    StoredStates otherStates = new StoredStates(new MemoryPageStore(), cache);
+    ObjectState other = otherStates.writeState(buildState(1_000, 200, Entry.NEVER_EXPIRES));
+    for (int step = 0; step < 100; step++) {
+      other = otherStates.writeState(writeValue(other, step, 1));
+      if (step % 10 == 0) {
+        state = states.writeState(writeValue(state, step, 2));
+      }
+    }
+    assertThat(cache.getUsedBytes()).isLessThan(2 << 20);
+    readAllKeys(state);
+  }
+
+  @Test
   void aLargeCacheKeepsTheUpperGroupsAndFewPages() throws IOException {
     MemoryPageStore store = new MemoryPageStore();
     NodeCache cache = new NodeCache(1 << 30);

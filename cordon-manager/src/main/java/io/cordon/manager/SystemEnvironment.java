@@ -23,7 +23,7 @@ final class SystemEnvironment implements Environment {
   private static final int STATE_HEAP_PERCENT = 30;
 
   /** The kernel's page cache holds pages at a lower cost, in the memory that the heap leaves. */
-  private static final int CACHE_HEAP_PERCENT = 6;
+  private static final int CACHE_HEAP_PERCENT = 12;
 
   private final EventLoop loop;
   private final WorkerPool workers;

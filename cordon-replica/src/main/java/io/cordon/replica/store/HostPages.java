@@ -35,7 +35,7 @@ final class HostPages {
   private static final long FIRST_COMPACTION_DELAY_MS = 10_000;
 
   private static final long WARNING_INTERVAL_MS = 10_000;
-  private static final int NODE_CACHE_DIVISOR = 4;
+  private static final int GROUP_CACHE_DIVISOR = 3;
 
   /**
    * A host that leaves purgatory deletes its copies, and gets their objects back soon afterwards.
@@ -59,11 +59,9 @@ final class HostPages {
     this.environment = environment;
     writeQueue = new DiskQueue(environment);
     compactionQueue = new DiskQueue(environment);
-    long nodeCacheBytes = environment.getStateCacheBytes() / NODE_CACHE_DIVISOR;
-    directory =
-        new PageDirectory(
-            environment.getStateDisk(), environment.getStateCacheBytes() - nodeCacheBytes);
-    nodeCache = new NodeCache(nodeCacheBytes);
+    long groupCacheBytes = environment.getStateCacheBytes() / GROUP_CACHE_DIVISOR;
+    directory = new PageDirectory(environment.getStateDisk(), groupCacheBytes);
+    nodeCache = new NodeCache(environment.getStateCacheBytes() - groupCacheBytes);
     Metrics metrics = environment.getMetrics();
     errorCounter = metrics.registerCounter("page_errors", "Failed reads and writes of page files");
     metrics.registerGauge("page_file_bytes", "Size of the page files", directory::getFileBytes);

@@ -25,8 +25,8 @@ public final class PageStoreTrial {
   private static final int COPY_COUNT = Integer.getInteger("copies", 21);
   private static final int RECORD_COUNT =
       Integer.getInteger("copy.mb", 100) * (1_000_000 / CopyLoad.RECORD_BYTES);
-  private static final long NODE_CACHE_BYTES = Long.getLong("node.cache.mib", 64) << 20;
-  private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 128) << 20;
+  private static final long NODE_CACHE_BYTES = Long.getLong("node.cache.mib", 229) << 20;
+  private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 115) << 20;
   private static final int REQUESTS_PER_S = Integer.getInteger("rate", 1_430);
   private static final int THREAD_COUNT = Integer.getInteger("threads", 1);
   private static final int INTERVAL_S = Integer.getInteger("interval.s", 60);
