@@ -19,6 +19,14 @@ public final class RoundInterval {
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
+   * A request follows the peaks of its samples. One of a single round would follow each snapshot,
+   * and slow rounds would stay slow. So a sample waits for this many rounds, up to the next limit.
+   */
+  private static final int SAMPLE_ROUNDS = 8;
+
+  private static final int MAX_SAMPLE_INTERVAL_MS = 1_000;
+
+  /**
    * Bounds the request of a loop that also serves replicas, whose load longer rounds only delay. A
    * round's own cost grows with the number of domains.
    */
@@ -32,10 +40,14 @@ public final class RoundInterval {
 
   private static final int WARM_UP_FACTOR = 3;
 
-  /** A sample closes this share of the gap to the request, so a request falls more slowly. */
+  /**
+   * Each {@link #SAMPLE_INTERVAL_MS} closes this share of the gap to the request, so a request
+   * falls more slowly.
+   */
   private static final double INCREASE_WEIGHT = 0.3;
 
   private static final double DECREASE_WEIGHT = 0.1;
+  private static final double MAX_WEIGHT = 0.5;
 
   /** The loop's cumulative busy time, and the DAG's quorum round, at one time. */
   record Sample(long timeMs, long busyTimeMs, long round) {}
@@ -52,8 +64,11 @@ public final class RoundInterval {
     this.intervalMs = parameters.getRoundIntervalMs();
   }
 
-  boolean isSampleDue(long nowMs) {
-    return nowMs - previous.timeMs() >= SAMPLE_INTERVAL_MS;
+  boolean isSampleDue(long nowMs, long round) {
+    return nowMs - previous.timeMs()
+        >= (round - previous.round() >= SAMPLE_ROUNDS
+            ? SAMPLE_INTERVAL_MS
+            : MAX_SAMPLE_INTERVAL_MS);
   }
 
   /** Updates the own request. A stalled log or a new epoch says nothing about a round's cost. */
@@ -69,8 +84,11 @@ public final class RoundInterval {
               ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())
               : parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT;
       double neededMs = Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, limitMs);
-      requestedMs +=
-          (neededMs - requestedMs) * (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT);
+      double weight =
+          (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT)
+              * (double) (sample.timeMs() - previous.timeMs())
+              / SAMPLE_INTERVAL_MS;
+      requestedMs += (neededMs - requestedMs) * Math.min(MAX_WEIGHT, weight);
     }
     previous = sample;
   }

@@ -126,7 +126,7 @@ public final class Validator {
     if (coldStart != null) {
       coldStart.sendQueries();
     }
-    if (interval.isSampleDue(nowMs)) {
+    if (interval.isSampleDue(nowMs, log.getCurrent().dag.getQuorumRound())) {
       interval.addSample(
           takeSample(),
           log.getChain().getRoster().getActiveDomains().size(),

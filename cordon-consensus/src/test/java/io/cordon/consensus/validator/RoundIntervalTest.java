@@ -25,6 +25,22 @@ class RoundIntervalTest {
   }
 
   @Test
+  void occasionalExpensiveCommitsRaiseTheRequestOnlyByTheirMeanCost() {
+    long busyMs = 0;
+    long requestSumMs = 0;
+    for (int round = 1; round <= 400; round++) {
+      busyMs += round % 5 == 0 ? 140 : 35;
+      if (interval.isSampleDue(150L * round, round)) {
+        interval.addSample(new RoundInterval.Sample(150L * round, busyMs, round), 40, false);
+      }
+      requestSumMs += round > 200 ? interval.getRequestedMs() : 0;
+    }
+
+    // The mean cost of 56 ms needs 80.
+    assertThat(requestSumMs / 200).isBetween(78L, 84L);
+  }
+
+  @Test
   void saturatedValidatorThatCatchesUpRequestsLongerRounds() {
     addSamples(40, 50, 5);
 

@@ -43,6 +43,7 @@ public final class EndorsementRequester {
   /** On a busy host, more endorsers would only add to the delay. */
   private static final int BUSY_TIMEOUT_FACTOR = 4;
 
+  private static final int BUSY_SPARE_ENDORSERS = 2;
   private static final long MIN_CHECKPOINT_TIMEOUT_MS = 250;
 
   /**
@@ -327,7 +328,11 @@ public final class EndorsementRequester {
         .filter(host -> !demand.answeredHosts.contains(host))
         .forEach(host -> sender.sendRequest(host, demand.height));
     int maxDoublings = context.load.isBusy() ? 0 : MAX_DOUBLINGS;
-    askEndorsers(demand, missingCount << Math.min(maxDoublings, demand.timeoutCount++));
+    // A third of the endorsers can be silent, and a busy host's next timeout is long.
+    int spareCount =
+        context.load.isBusy() && !demand.askedHosts.isEmpty() ? BUSY_SPARE_ENDORSERS : 0;
+    askEndorsers(
+        demand, (missingCount << Math.min(maxDoublings, demand.timeoutCount++)) + spareCount);
   }
 
   /** Asks one endorser more than {@code missingCount}, so that the slowest is not awaited. */
