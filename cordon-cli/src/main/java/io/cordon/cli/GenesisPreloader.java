@@ -42,6 +42,10 @@ final class GenesisPreloader {
           ? task.get()
           : null;
     } catch (ExecutionException e) {
+      // A class whose initialization failed would not report the cause again.
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
       return null;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -133,7 +133,11 @@ class GrownClusterTest {
   @Test
   void aReceiptOfAtMostTheLaterFDomainsNeedsConsent() throws IOException {
     Path vectors = Path.of("../test-vectors/generated/grown");
-    String line = Files.readAllLines(vectors.resolve("vectors.jsonl")).getFirst();
+    String line =
+        Files.readAllLines(vectors.resolve("vectors.jsonl")).stream()
+            .filter(vector -> vector.contains("forgeable receipt of version 1"))
+            .findFirst()
+            .orElseThrow();
     Path record =
         Files.write(
             directory.resolve("receipt"),
