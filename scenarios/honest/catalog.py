@@ -219,10 +219,11 @@ SCENARIOS = {
         replicas=5,
         rate=100,
         seconds=25,
-        options=PIN_FIVE_DOMAINS + " --parameter copy_count=6",
+        options=PIN_FIVE_DOMAINS + " --parameter copy_count=5",
         conditions=[
             *RECOVERED,
-            partial(c.check_smallest_view, member_count=1),
+            c.check_one_surviving_copy,
+            partial(c.check_lost_replicas, min_replica_count=32),
             partial(c.check_service_from, start_ms=18_000),
         ],
     ),

@@ -204,6 +204,20 @@ def check_smallest_view(result: RunResult, member_count: int) -> Verdict:
     return smallest_count == member_count, f"members in the smallest view: {smallest_count}"
 
 
+def check_one_surviving_copy(result: RunResult) -> Verdict:
+    """The first fault must leave each object one member, and no learner or candidate."""
+    fault = result.faults[0]
+    copy_counts = set()
+    for index, view in result.get_views_at(fault["at_ms"]).items():
+        hosts = set(view.hosts) | {
+            item.host
+            for item in result.candidates
+            if item.object_index == index and item.time_ms <= fault["at_ms"]
+        }
+        copy_counts.add(sum(not host.startswith(tuple(fault["targets"])) for host in hosts))
+    return copy_counts == {1}, f"copies of an object that survived the fault: {sorted(copy_counts)}"
+
+
 def check_move_back(result: RunResult) -> Verdict:
     initial, final = result.get_views_at(0), result.get_views_at(float("inf"))
     moved = [index for index in initial if set(initial[index].hosts) != set(final[index].hosts)]

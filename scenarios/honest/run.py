@@ -58,7 +58,7 @@ def write_faults(name: str, scenario: Scenario, directory: Path) -> None:
     write_json_lines(directory / "faults.jsonl", faults)
 
 
-def run_scenario(name: str, scenario: Scenario, directory: Path) -> None:
+def run_scenario(name: str, scenario: Scenario, directory: Path, base_port: int | None) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     for stale_file in ("testkit.log", "trace.jsonl", "result/report.json"):
         (directory / stale_file).unlink(missing_ok=True)
@@ -66,6 +66,8 @@ def run_scenario(name: str, scenario: Scenario, directory: Path) -> None:
     write_faults(name, scenario, directory)
     options = f"--domains {scenario.domains} --hosts-per-domain {scenario.hosts_per_domain}"
     options += f" --objects {scenario.objects} --replicas {scenario.replicas} {scenario.options}"
+    if base_port is not None:
+        options += f" --base-port {base_port}"
     paths: list[str | Path] = [
         "--trace",
         directory / "trace.jsonl",
@@ -95,6 +97,7 @@ def main() -> int:
     )
     parser.add_argument("--output", type=Path, required=True, help="gets a directory per scenario")
     parser.add_argument("--check-only", action="store_true", help="check earlier results again")
+    parser.add_argument("--base-port", type=int, help="the first of the hosts' three ports")
     arguments = parser.parse_args()
     if unknown_names := [name for name in arguments.names if name not in SCENARIOS]:
         parser.error(f"unknown scenarios {unknown_names}; expected some of {list(SCENARIOS)}")
@@ -102,7 +105,7 @@ def main() -> int:
     for name in arguments.names or [name for name in SCENARIOS if "soak" not in name]:
         directory = arguments.output.resolve() / name
         if not arguments.check_only:
-            run_scenario(name, SCENARIOS[name], directory)
+            run_scenario(name, SCENARIOS[name], directory, arguments.base_port)
         if not check_scenario(name, SCENARIOS[name], directory):
             failed_names.append(name)
     print(f"failed scenarios: {', '.join(failed_names) or 'none'}")
