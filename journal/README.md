@@ -35,6 +35,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Late members, start headers and the cost of an exclusion](late-members.md)
 - [Broad attacks: late domains and urgent vacancies](late-domains.md)
 - [Displacement and sanctions with learners](sanctions-with-learners.md)
+- [Load must not displace correct members](lateness-under-load.md)
 - [Recovery from a pause](pause-recovery.md)
 - [Evidence: what it proves and how it travels](evidence-relay.md)
 - [Detecting every wrong receipt of a captured group](receipt-audits.md)

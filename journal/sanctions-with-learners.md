@@ -55,7 +55,7 @@ After a 2 s pause, a busy host answers 1.5 to 2.3 s late for another 4 s. Latene
 | 1/3 | 2.5 s | 21 |
 | 1/2 | 2.5 s | 28 |
 
-It was not kept: no seed reached zero, and hostile members could have delayed requests three times as long. Under `flood-gaps`, the victims' oldest item grew from 1.4 to 3.7 s, and requests failed until they were displaced. Both need less work on those hosts.
+It was not kept: no seed reached zero, and hostile members could have delayed requests three times as long. Under `flood-gaps`, the victims' oldest item grew from 1.4 to 3.7 s, and requests failed until they were displaced. Both need less work on those hosts. Pauses were [fixed later](lateness-under-load.md).
 
 ## Repair after a large loss
 

@@ -19,8 +19,20 @@ public final class Behaviors {
   public static final Set<String> COSTLY_NAMES =
       Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights", "flood-gaps");
 
-  /** It acts only on readers of the change feed, so {@link #getNames} omits it. */
   public static final String FORGE_CHANGES = "forge-changes";
+
+  /**
+   * These need readers of the change feed, learners or a given placement, so {@link #getNames}
+   * omits them.
+   */
+  private static final Set<String> TARGETED_NAMES =
+      Set.of(
+          FORGE_CHANGES,
+          "feign-backlog",
+          "feign-overload",
+          "invalid-tags",
+          "lag-learners",
+          "split-bundles");
 
   private record Definition(Function<AttackContext, Behavior> factory, List<String> actions) {}
 
@@ -28,6 +40,15 @@ public final class Behaviors {
       Map.ofEntries(
           defineBehavior("silent", SilentBehavior::new, "messages_dropped"),
           defineBehavior("slow", SlowBehavior::new, "messages_delayed"),
+          defineBehavior(
+              "lag-learners", LagLearnersBehavior::new, "items_withheld", "items_delayed"),
+          defineBehavior("split-bundles", SplitBundlesBehavior::new, "bundles_split"),
+          defineBehavior("invalid-tags", InvalidTagsBehavior::new, "tags_forged"),
+          defineBehavior("feign-overload", FeignOverloadBehavior::new, "requests_refused"),
+          defineBehavior(
+              "feign-backlog",
+              attack -> new WithholdRepliesBehavior(attack, Tactic.FEIGN_BACKLOG),
+              "answers_delayed"),
           defineBehavior("wrong-reply", WrongReplyBehavior::new, "headers_forged"),
           defineBehavior(
               "equivocate", EquivocateBehavior::new, "twin_blocks", "conflicting_headers"),
@@ -169,7 +190,7 @@ public final class Behaviors {
   private Behaviors() {}
 
   public static List<String> getNames() {
-    return getAllNames().stream().filter(name -> !name.equals(FORGE_CHANGES)).toList();
+    return getAllNames().stream().filter(name -> !TARGETED_NAMES.contains(name)).toList();
   }
 
   public static List<String> getAllNames() {

@@ -13,6 +13,12 @@ record ProbeTolerance(AttackContext attack) {
     return getSuspicionTimeoutMs() / 10;
   }
 
+  /** Returns the further delay of a member that has been late since the attack began. */
+  long getBacklogDelayMs() {
+    long maxSilenceMs = getSuspicionTimeoutMs() * 3 / 4;
+    return Math.clamp(maxSilenceMs - attack.getElapsedMs() / 5, 0, maxSilenceMs * 9 / 10);
+  }
+
   /** Returns the time that a gap adds to the allowance for a header. */
   long getGapExtensionMs() {
     return getSuspicionTimeoutMs() / 4;

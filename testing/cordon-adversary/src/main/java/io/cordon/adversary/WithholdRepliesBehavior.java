@@ -35,7 +35,9 @@ final class WithholdRepliesBehavior implements Behavior {
     /** Answers every witness, and none while their lateness buckets have room. */
     DELAY_IN_BURSTS,
     /** As {@link #DELAY_IN_BURSTS}, and claims to lack batches, which extends the allowance. */
-    FEIGN_GAP
+    FEIGN_GAP,
+    /** Answers every witness as late as a member may that works off a backlog. */
+    FEIGN_BACKLOG
   }
 
   private static final long POLL_INTERVAL_MS = 25;
@@ -118,8 +120,11 @@ final class WithholdRepliesBehavior implements Behavior {
       if (tactic == Tactic.FEIGN_GAP && isOmitted(vote)) {
         attack.countAction("votes_withheld", 1);
       } else if (demandRoundsByDigest.get(vote.getBatchDigest()) instanceof Long round) {
+        long dueMs = attack.getNowMs() + getBacklogDelayMs();
         holdMessage(
-            () -> attack.getView().getCommitIndex() >= round + ProbeTolerance.VOTE_DELAY_ROUNDS,
+            () ->
+                attack.getView().getCommitIndex() >= round + ProbeTolerance.VOTE_DELAY_ROUNDS
+                    && attack.getNowMs() >= dueMs,
             () -> sender.accept(Payload.newBuilder().addVotes(vote)));
       } else if (attack.observations().findBatch(vote.getBatchDigest()) == null) {
         remainder.addVotes(vote);
@@ -155,7 +160,13 @@ final class WithholdRepliesBehavior implements Behavior {
     boolean extended =
         tactic == Tactic.FEIGN_GAP
             && message.getAnswersList().stream().allMatch(answer -> answer.getBatchesCount() == 0);
-    return tolerance.getAnswerDelayMs() + (extended ? tolerance.getGapExtensionMs() : 0);
+    return tolerance.getAnswerDelayMs()
+        + getBacklogDelayMs()
+        + (extended ? tolerance.getGapExtensionMs() : 0);
+  }
+
+  private long getBacklogDelayMs() {
+    return tactic == Tactic.FEIGN_BACKLOG ? tolerance.getBacklogDelayMs() : 0;
   }
 
   private boolean isAnswered(int host, int object) {

@@ -1,0 +1,36 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each run has learners, and also checks the promises under attack and the behavior's counters. */
+class TargetedAttackTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"lag-learners", "split-bundles+invalid-tags", "feign-overload"})
+  void failsNoRequest(String behavior) {
+    assertThat(runAttack(behavior, List.of(2, 1)).get("requests_failed")).isZero();
+  }
+
+  @Test
+  void aFeignedBacklogFailsNoRequestAfterEightSeconds() {
+    Map<String, Long> counts = runAttack("feign-backlog", List.of(2));
+
+    assertThat(counts.get("latency_max_ms")).isGreaterThan(4_000);
+    assertThat(counts.getOrDefault("last_failure_ms", 0L)).isLessThan(8_000);
+  }
+
+  private static Map<String, Long> runAttack(String behavior, List<Integer> hostileMemberCounts) {
+    CoreLogging.disableLogging();
+    Attack attack =
+        new Attack(behavior, 10, 1, 4, hostileMemberCounts, false, 2)
+            .withCopyCount(Attack.DEFAULT_LEARNERS);
+    RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
+    assertThat(result.failure()).as("%s", attack).isNull();
+    return result.counts();
+  }
+}
