@@ -12,6 +12,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
@@ -25,9 +26,20 @@ class ChangeInputsTest {
   @Test
   void aGroupTransitionCountsIfMoreThanFDomainsReportIt() {
     GroupTransition correct =
-        GroupTransition.newBuilder().setTargetCount(5).addFormerHosts(1).build();
+        GroupTransition.newBuilder()
+            .setTargetCount(5)
+            .addFormerHosts(1)
+            .setUnsettledLoss(RedundancyLoss.newBuilder().addDomains(3))
+            .build();
     GroupTransition forged =
-        GroupTransition.newBuilder().setTargetCount(9).addAllFormerHosts(List.of(2, 2, -1)).build();
+        GroupTransition.newBuilder()
+            .setTargetCount(9)
+            .addAllFormerHosts(List.of(2, 2, -1))
+            .setUnsettledLoss(
+                RedundancyLoss.newBuilder()
+                    .addAllDomains(List.of(2, 2, -1))
+                    .setMaxFaultyIncreased(true))
+            .build();
     HostStatus correctStatus = HostStatus.newBuilder().addGroupTransitions(correct).build();
     HostStatus forgedStatus =
         HostStatus.newBuilder().addGroupTransitions(forged).addGroupTransitions(forged).build();
@@ -41,6 +53,7 @@ class ChangeInputsTest {
     assertThat(transitions.getTargetCount(view.build())).isEqualTo(5);
     assertThat(transitions.getTargetCount(view.setObject(1).build())).isEqualTo(4);
     assertThat(transitions.listFormerHosts(0)).containsExactly(1);
+    assertThat(transitions.getUnsettledLoss(0)).isEqualTo(correct.getUnsettledLoss());
   }
 
   @Test

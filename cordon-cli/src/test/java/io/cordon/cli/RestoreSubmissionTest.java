@@ -8,10 +8,12 @@ import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.operations.change.RunningCopyChecks;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
@@ -58,10 +60,13 @@ class RestoreSubmissionTest {
     change.addActionsBuilder().setRestoreObject(restore);
     ChangeContext context =
         new ChangeContext(
+            Limits.DEFAULT_PARAMETERS,
             roster,
             Standing.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
-            List.of(new ObjectStatus(view.build(), 7, 0, 0, 4, List.of())),
+            List.of(
+                new ObjectStatus(
+                    view.build(), 7, 0, 0, 4, List.of(), RedundancyLoss.getDefaultInstance())),
             roster.getActiveDomains());
     RunningCopyChecks.validateChange(context, change.build(), Map.of(0, holder.build()));
   }

@@ -1,10 +1,13 @@
 package io.cordon.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -21,6 +24,18 @@ record ChangeDriver(LogDriver driver) {
         .getLast()
         .getOperatorChange()
         .getError();
+  }
+
+  /** Removes the host of each replica in its own change, which must be accepted. */
+  void removeHostsInTurn(List<Member> replicas) {
+    for (Member replica : replicas) {
+      OperatorChange.Builder change = OperatorChange.newBuilder();
+      change
+          .addActionsBuilder()
+          .setRemoveHost(driver.clusterState.getRoster().getHost(replica.getHost()).getName());
+      assertThat(applyChange(change)).isEmpty();
+      driver.runUntil(() -> driver.machine.listGroupTransitions().isEmpty(), 5_000);
+    }
   }
 
   SignedOperatorChange signChange(List<Integer> operators, OperatorChange.Builder change) {

@@ -77,7 +77,9 @@ class HostRemovalTest {
     driver = LogDriver.startGroup(4, 2, 4, LogDriver.createCopyParameters(1));
     List<Member> members = driver.getMembers(0);
     driver.stallingDomains.add(members.getFirst().getDomain());
-    assertThat(applyChange(createResize(1))).isEmpty();
+    assertThat(applyChange(createResize(1)))
+        .startsWith("object 0 would have 1 copies, expected at least 3");
+    assertThat(applyChange(createResize(1).addAllowLossOfObjects(0))).isEmpty();
     assertThat(driver.getMembers(0)).containsExactly(members.getFirst());
     OperatorChange.Builder removal = createRemoval(members.subList(1, 4));
 
@@ -87,7 +89,7 @@ class HostRemovalTest {
     driver.stallingDomains.clear();
     driver.runFor(5_000);
     assertThat(driver.machine.listGroupTransitions()).isEmpty();
-    assertThat(applyChange(removal)).isEmpty();
+    new ChangeDriver(driver).removeHostsInTurn(members.subList(1, 4));
   }
 
   @Test

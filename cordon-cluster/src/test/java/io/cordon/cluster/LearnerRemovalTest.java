@@ -19,7 +19,7 @@ class LearnerRemovalTest {
   @Test
   void moreThanFDomainsMustKeepACompleteCopy() {
     assertThat(changes.applyChange(createRemoval(learners))).startsWith(REFUSAL);
-    assertThat(changes.applyChange(createRemoval(learners.subList(0, 4)))).isEmpty();
+    changes.removeHostsInTurn(learners.subList(0, 4));
   }
 
   @Test
@@ -43,7 +43,7 @@ class LearnerRemovalTest {
 
     driver.joinFilter = _ -> true;
     driver.runFor(1_000);
-    assertThat(changes.applyChange(createRemoval(learners))).isEmpty();
+    changes.removeHostsInTurn(learners);
   }
 
   private OperatorChange.Builder createRemoval(List<Member> replicas) {

@@ -64,6 +64,8 @@ public enum ProtocolFeature {
 
   /** Removed domains and hosts do not count toward the limits on their numbers. */
   UNCOUNTED_REMOVALS(4),
+  /** Operators remove hosts of only one domain until a later checkpoint has settled. */
+  REMOVAL_BUDGET(4),
 
   /**
    * Complaints about withholding add up over a host's members. The members of a host in purgatory

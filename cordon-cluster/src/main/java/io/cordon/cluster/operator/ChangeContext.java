@@ -9,8 +9,11 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,6 +23,7 @@ import java.util.List;
  * @param runningDomains the active domains that send blocks
  */
 public record ChangeContext(
+    Parameters parameters,
     Roster roster,
     Standing standing,
     ClientStatus clients,
@@ -31,6 +35,7 @@ public record ChangeContext(
    * view.
    *
    * @param minRestoreHeight the lowest {@code expected_height} that a restore may have
+   * @param unsettledLoss of the changes since the settled checkpoint was ordered
    */
   public record ObjectStatus(
       View view,
@@ -38,7 +43,8 @@ public record ChangeContext(
       long minRestoreHeight,
       long certifiedHeight,
       int targetCount,
-      List<Integer> formerHosts) {}
+      List<Integer> formerHosts,
+      RedundancyLoss unsettledLoss) {}
 
   /**
    * The clients at {@code logTimeMs}. The overrides are those that differ from the genesis file.
@@ -48,6 +54,7 @@ public record ChangeContext(
   static ChangeContext createContext(ClusterState state) {
     long minHeardMs = state.getActiveMs() - state.timeouts.maxLagMs;
     return new ChangeContext(
+        state.cluster.getParameters(),
         state.roster,
         state.buildCertifiedStanding(),
         new ClientStatus(
@@ -62,19 +69,24 @@ public record ChangeContext(
 
   /** Returns what tools cannot derive from a certified state. Steady groups are omitted. */
   public static List<GroupTransition> listGroupTransitions(ClusterState state) {
-    return state.groups.stream()
-        .filter(
-            group ->
-                !listFormerHosts(group).isEmpty()
-                    || group.placement.getTargetCount() != group.getView().getReplicaCount())
-        .map(
-            group ->
-                GroupTransition.newBuilder()
-                    .setObject(group.object)
-                    .setTargetCount(group.placement.getTargetCount())
-                    .addAllFormerHosts(listFormerHosts(group))
-                    .build())
-        .toList();
+    List<GroupTransition> transitions = new ArrayList<>();
+    for (GroupState group : state.groups) {
+      GroupTransition.Builder transition =
+          GroupTransition.newBuilder()
+              .setObject(group.object)
+              .setTargetCount(group.placement.getTargetCount())
+              .addAllFormerHosts(listFormerHosts(group));
+      RedundancyLoss loss = RemovalBudget.getUnsettledLoss(group);
+      if (!loss.equals(RedundancyLoss.getDefaultInstance())) {
+        transition.setUnsettledLoss(loss);
+      }
+      if (transition.hasUnsettledLoss()
+          || transition.getFormerHostsCount() > 0
+          || transition.getTargetCount() != group.getView().getReplicaCount()) {
+        transitions.add(transition.build());
+      }
+    }
+    return transitions;
   }
 
   /**
@@ -82,6 +94,15 @@ public record ChangeContext(
    */
   public void validateChange(OperatorChange change) throws InvalidMessageException {
     RemovalChecks.validateRemovals(this, change, OperatorPlan.createPlan(this, change));
+  }
+
+  /** Returns whether {@code change} must wait for a checkpoint that follows an earlier change. */
+  public boolean requiresCheckpoint(OperatorChange change) throws InvalidMessageException {
+    OperatorPlan plan = OperatorPlan.createPlan(this, change);
+    RedundancyLoss loss =
+        new RemovalBudget(roster, new Roster(plan.membership.build())).computeLoss();
+    return RemovalChecks.listProtectedObjects(this, change, plan).stream()
+        .anyMatch(status -> RemovalBudget.requiresCheckpoint(loss, status.unsettledLoss()));
   }
 
   /** Returns the membership after {@code change}. */
@@ -108,7 +129,8 @@ public record ChangeContext(
         findMinRestoreHeight(state, group),
         group.checkpoints.getLatestHeight(),
         group.placement.getTargetCount(),
-        listFormerHosts(group));
+        listFormerHosts(group),
+        RemovalBudget.getUnsettledLoss(group));
   }
 
   /** One member can have markers ordered without a quorum, and they hold no request. */

@@ -13,6 +13,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
@@ -228,7 +229,11 @@ public final class OperatorChanges {
       discardUnusedConfigs();
     }
     if (!plan.membership.build().equals(state.roster.getMembership())) {
+      Roster previous = state.roster;
       epochs.startEpoch(plan.membership, Cause.CAUSE_OPERATOR);
+      if (state.isEnabled(ProtocolFeature.REMOVAL_BUDGET)) {
+        new RemovalBudget(previous, state.roster).recordLoss(state);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.cordon.cluster.operator;
 
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.cluster.state.RequiredHolders;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
@@ -11,6 +12,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +29,12 @@ record RemovalChecks(ChangeContext context, Roster roster) {
   static void validateRemovals(ChangeContext context, OperatorChange change, OperatorPlan plan)
       throws InvalidMessageException {
     RemovalChecks checks = new RemovalChecks(context, new Roster(plan.membership.build()));
+    List<ObjectStatus> protectedObjects = listProtectedObjects(context, change, plan);
     if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
       checks.validateCopyCapacity(change);
+      for (ObjectStatus status : protectedObjects) {
+        checks.validateCopyCount(status, plan);
+      }
     }
     if (IntStream.range(0, context.roster().getHostCount()).noneMatch(checks::removesHost)) {
       return;
@@ -36,16 +42,27 @@ record RemovalChecks(ChangeContext context, Roster roster) {
 
     checks.validateLogHolders();
     checks.validateDepartingDomains();
-    for (ObjectStatus status : context.objects()) {
-      int object = status.view().getObject();
-      if (!plan.restoredRoots.containsKey(object)
-          && !change.getAllowLossOfObjectsList().contains(object)) {
-        checks.validateObjectHolders(status);
-        if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
-          checks.validateCompleteCopies(status.view());
-        }
+    RemovalBudget budget = new RemovalBudget(context.roster(), checks.roster);
+    RedundancyLoss loss = budget.computeLoss();
+    for (ObjectStatus status : protectedObjects) {
+      checks.validateObjectHolders(status);
+      if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
+        checks.validateCompleteCopies(status.view());
+      }
+      if (ProtocolFeature.REMOVAL_BUDGET.isEnabled(context.standing())) {
+        budget.validateLoss(status.view().getObject(), loss, status.unsettledLoss());
       }
     }
+  }
+
+  /** Returns the objects that {@code change} neither restores nor allows to be lost. */
+  static List<ObjectStatus> listProtectedObjects(
+      ChangeContext context, OperatorChange change, OperatorPlan plan) {
+    Set<Integer> allowedLossObjects = Set.copyOf(change.getAllowLossOfObjectsList());
+    return context.objects().stream()
+        .filter(status -> !plan.restoredRoots.containsKey(status.view().getObject()))
+        .filter(status -> !allowedLossObjects.contains(status.view().getObject()))
+        .toList();
   }
 
   private boolean removesHost(int host) {
@@ -65,6 +82,31 @@ record RemovalChecks(ChangeContext context, Roster roster) {
       throw new InvalidMessageException(
           "the hosts would lack the capacity for %d copies of each object, so f domains could destroy one; add hosts with more capacity, or list every object in change prepare --allow-loss",
           Endorsements.getRequiredDomainCount(roster));
+    }
+  }
+
+  /** With a fixed copy_count, a smaller group or a larger f can end the wait for f + 2 copies. */
+  private void validateCopyCount(ObjectStatus status, OperatorPlan plan)
+      throws InvalidMessageException {
+    int object = status.view().getObject();
+    int currentCount =
+        Copies.getCopyCount(context.parameters(), context.roster(), status.targetCount());
+    int plannedCount =
+        Copies.getCopyCount(
+            context.parameters(),
+            roster,
+            plan.replicaCounts.getOrDefault(object, status.targetCount()));
+    int requiredCount = Endorsements.getRequiredDomainCount(roster);
+    if (currentCount >= Endorsements.getRequiredDomainCount(context.roster())
+        && plannedCount < requiredCount) {
+      throw new InvalidMessageException(
+          "object %d would have %d copies, expected at least %d, because copy_count is %d; set its replicas to %d, or accept its loss with change prepare --allow-loss %d",
+          object,
+          plannedCount,
+          requiredCount,
+          context.parameters().getCopyCount(),
+          requiredCount,
+          object);
     }
   }
 

@@ -7,6 +7,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.cluster.operator.RetiredKeys;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -17,11 +18,14 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.View;
 import io.cordon.setup.ChangeReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -32,25 +36,68 @@ import java.util.stream.IntStream;
  */
 public record ChangeChecks(boolean force) {
   private static final long HOST_TIMEOUT_MS = 10_000;
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  void checkChanges(CordonClient client, History history, List<OperatorChange> changes)
+  void checkChanges(
+      CordonClient client, History history, List<OperatorChange> changes, Consumer<String> progress)
       throws IOException {
+    ClusterIdentity cluster = client.getCluster();
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
+    if (requiresCheckpoint(createContext(cluster, history, statuses), changes)) {
+      progress.accept(
+          "Waiting up to %d s for every object to settle a checkpoint after the previous change."
+              .formatted(CHECKPOINT_TIMEOUT.toSeconds()));
+      long startNs = System.nanoTime();
+      do {
+        sleepPollInterval();
+        statuses = client.queryHosts(HOST_TIMEOUT_MS);
+      } while (requiresCheckpoint(createContext(cluster, history, statuses), changes)
+          && System.nanoTime() - startNs < CHECKPOINT_TIMEOUT.toNanos());
+      history = client.fetchHistory(CHECKPOINT_TIMEOUT.toMillis());
+    }
+
     for (OperatorChange change : changes) {
-      checkChange(client.getCluster().getGenesis(), history, statuses, change);
+      checkChange(cluster, history, statuses, change);
+    }
+  }
+
+  private static boolean requiresCheckpoint(ChangeContext context, List<OperatorChange> changes)
+      throws IOException {
+    try {
+      // Only a change of clients has several parts.
+      return changes.size() == 1 && context.requiresCheckpoint(changes.getFirst());
+    } catch (InvalidMessageException e) {
+      throw createRejection(e);
+    }
+  }
+
+  private static IOException createRejection(InvalidMessageException cause) {
+    return new IOException("the change would be rejected: " + cause.getMessage(), cause);
+  }
+
+  private static void sleepPollInterval() throws InterruptedIOException {
+    try {
+      Thread.sleep(POLL_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a checkpoint");
     }
   }
 
   private void checkChange(
-      Genesis genesis, History history, Map<Integer, HostStatus> statuses, OperatorChange change)
+      ClusterIdentity cluster,
+      History history,
+      Map<Integer, HostStatus> statuses,
+      OperatorChange change)
       throws IOException {
 
     try {
-      RetiredKeys.checkChange(genesis, change);
-      ChangeContext context = createContext(genesis, history, statuses);
+      RetiredKeys.checkChange(cluster.getGenesis(), change);
+      ChangeContext context = createContext(cluster, history, statuses);
       RunningCopyChecks.validateChange(context, change, statuses);
     } catch (InvalidMessageException e) {
-      throw new IOException("the change would be rejected: " + e.getMessage(), e);
+      throw createRejection(e);
     }
     Roster roster = history.state().getRoster();
     for (OperatorAction action : change.getActionsList()) {
@@ -118,7 +165,7 @@ public record ChangeChecks(boolean force) {
   }
 
   private static ChangeContext createContext(
-      Genesis genesis, History history, Map<Integer, HostStatus> statuses) {
+      ClusterIdentity cluster, History history, Map<Integer, HostStatus> statuses) {
     VerifiedState state = history.state();
     Roster roster = state.getRoster();
 
@@ -155,13 +202,15 @@ public record ChangeChecks(boolean force) {
               /* minRestoreHeight= */ 0,
               /* certifiedHeight= */ 0,
               transitions.getTargetCount(view),
-              transitions.listFormerHosts(object)));
+              transitions.listFormerHosts(object),
+              transitions.getUnsettledLoss(object)));
     }
     return new ChangeContext(
+        cluster.getParameters(),
         roster,
         state.getStanding(),
         new ChangeContext.ClientStatus(
-            genesis.getClientsList(),
+            cluster.getGenesis().getClientsList(),
             List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
             state.getLogTimeMs()),
         objects,

@@ -43,7 +43,7 @@ public record ChangePreparer(
             .addAllAllowLossOfObjects(options.allowedLossObjects())
             .build();
     change = PreviousRetention.addToChange(change, current.standing(), catalog, checks.force());
-    checks.checkChanges(client, history, ChangeParts.splitChange(change));
+    checks.checkChanges(client, history, ChangeParts.splitChange(change), progress);
     if (keys != null) {
       progress.accept("New keys in " + keys.getDirectory() + ": " + keys.writeNewKeys() + ".");
     }

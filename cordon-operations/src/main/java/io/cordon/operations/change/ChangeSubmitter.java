@@ -28,7 +28,10 @@ public record ChangeSubmitter(
     List<SignedOperatorChange> remainingParts =
         listRemainingParts(client.getCluster(), history, parts);
     checks.checkChanges(
-        client, history, remainingParts.stream().map(SignedOperatorChange::getChange).toList());
+        client,
+        history,
+        remainingParts.stream().map(SignedOperatorChange::getChange).toList(),
+        progress);
 
     int appliedCount = parts.size() - remainingParts.size();
     OperatorChangeOutcome outcome = OperatorChangeOutcome.getDefaultInstance();

@@ -3,10 +3,13 @@ package io.cordon.operations.change;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.View;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,13 +37,31 @@ public final class GroupTransitions {
   }
 
   public List<Integer> listFormerHosts(int object) {
-    Map<Integer, Long> countsByHost =
+    return listConfirmedIndexes(object, GroupTransition::getFormerHostsList, roster::isKnownHost);
+  }
+
+  public RedundancyLoss getUnsettledLoss(int object) {
+    long increaseCount =
         streamReports(object)
-            .flatMap(
-                report ->
-                    report.getFormerHostsList().stream().filter(roster::isKnownHost).distinct())
-            .collect(Collectors.groupingBy(host -> host, Collectors.counting()));
-    return countsByHost.entrySet().stream()
+            .filter(report -> report.getUnsettledLoss().getMaxFaultyIncreased())
+            .count();
+    return RedundancyLoss.newBuilder()
+        .addAllDomains(
+            listConfirmedIndexes(
+                object,
+                report -> report.getUnsettledLoss().getDomainsList(),
+                roster::isKnownDomain))
+        .setMaxFaultyIncreased(increaseCount > roster.getMaxFaulty())
+        .build();
+  }
+
+  private List<Integer> listConfirmedIndexes(
+      int object, Function<GroupTransition, List<Integer>> field, Predicate<Integer> isKnown) {
+    Map<Integer, Long> countsByIndex =
+        streamReports(object)
+            .flatMap(report -> field.apply(report).stream().filter(isKnown).distinct())
+            .collect(Collectors.groupingBy(index -> index, Collectors.counting()));
+    return countsByIndex.entrySet().stream()
         .filter(entry -> entry.getValue() > roster.getMaxFaulty())
         .map(Map.Entry::getKey)
         .toList();

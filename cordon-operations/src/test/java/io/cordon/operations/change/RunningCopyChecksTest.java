@@ -8,10 +8,12 @@ import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
@@ -73,9 +75,12 @@ class RunningCopyChecksTest {
   }
 
   private void validateChange() throws InvalidMessageException {
-    ObjectStatus object = new ObjectStatus(view, 0, 0, 0, view.getReplicaCount(), List.of());
+    ObjectStatus object =
+        new ObjectStatus(
+            view, 0, 0, 0, view.getReplicaCount(), List.of(), RedundancyLoss.getDefaultInstance());
     ChangeContext context =
         new ChangeContext(
+            Limits.DEFAULT_PARAMETERS,
             roster,
             Standing.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),

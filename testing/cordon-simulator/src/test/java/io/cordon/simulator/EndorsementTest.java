@@ -8,6 +8,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.simulator.checks.BoundsChecker;
@@ -189,7 +190,8 @@ class EndorsementTest {
         cluster,
         simulation -> {
           assertThat(countEndorsedHeights(simulation)).isZero();
-          simulation.faults.sendOperatorChange(action.build());
+          simulation.faults.sendOperatorChange(
+              OperatorChange.newBuilder().addActions(action).addAllowLossOfObjects(0));
           waitUntil(simulation, () -> countEndorsedHeights(simulation) > 0, 6_000);
           waitForCheckpoint(simulation);
         });

@@ -1,6 +1,5 @@
 package io.cordon.simulator;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.Channel;
@@ -15,9 +14,6 @@ class LaggingLearnerRemovalTest {
   private final Simulation simulation = cluster.simulation;
 
   @Test
-  @ExpectedFailure(
-      reason = "A learner that is behind the settled checkpoint counts as a remaining copy",
-      messagePattern = "reads have no receipt")
   void writesReadBackAfterOperatorsTryToRemoveTheOnlyCorrectHostsThatHaveThem() {
     cluster.runSteps(
         () -> {

@@ -7,6 +7,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.runtime.EventHandler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,7 +100,11 @@ public final class FaultInjector {
 
   /** Signs a change with one action and sends it once. */
   public void sendOperatorChange(OperatorAction... actions) {
-    trace.accept(operatorChanges.sendActions(clusterState.get(), List.of(actions)).description());
+    sendOperatorChange(OperatorChange.newBuilder().addAllActions(List.of(actions)));
+  }
+
+  public void sendOperatorChange(OperatorChange.Builder change) {
+    trace.accept(operatorChanges.signAndSendChange(clusterState.get(), change).description());
   }
 
   /** Ends every active fault and starts no other. */

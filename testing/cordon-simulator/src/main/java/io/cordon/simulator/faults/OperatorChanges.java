@@ -41,16 +41,12 @@ final class OperatorChanges {
           case 2, 3 -> List.of(drawReplicaCount());
           default -> List.of(drawStandbys(roster, domain));
         };
-    return sendActions(state, actions);
+    return signAndSendChange(state, OperatorChange.newBuilder().addAllActions(actions));
   }
 
-  ActiveFault sendActions(LocalClusterState state, List<OperatorAction> actions) {
+  ActiveFault signAndSendChange(LocalClusterState state, OperatorChange.Builder builder) {
     Roster roster = state.getRoster();
-    OperatorChange change =
-        OperatorChange.newBuilder()
-            .setSequence(state.getStanding().getOperatorSequence())
-            .addAllActions(actions)
-            .build();
+    OperatorChange change = builder.setSequence(state.getStanding().getOperatorSequence()).build();
     SignedOperatorChange signed = keys.signOperatorChange(change);
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster
@@ -61,7 +57,8 @@ final class OperatorChanges {
             () -> {})
         .sendToHost(ClientMessage.newBuilder().setOperatorChange(signed).build().toByteString());
     return new ActiveFault(
-        actions.stream().map(OperatorAction::getActionCase).toList().toString(), () -> {});
+        change.getActionsList().stream().map(OperatorAction::getActionCase).toList().toString(),
+        () -> {});
   }
 
   /** The sequence number ensures that the host gets the index whose key it has. */
