@@ -222,13 +222,14 @@ class TransferTest {
   @Test
   void candidateWhoseDiskFillsDuringTheLastChunksJoinsOnceItHasSpace() {
     harness.runLoad(0, 1_500);
-    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(2, 2));
+    // Keeps the last chunk and the commit in the disk queue together.
+    harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(10, 20));
     harness.group.addCandidate(CANDIDATE);
     harness.waitUntil(
         () ->
             harness.getMetric(CANDIDATE, "replica_transferred_bytes")
                 >= INITIAL_STATE.getByteCount(),
-        1_000);
+        2_000);
     harness.getHost(CANDIDATE).getStateDisk().setFull(true);
     harness.waitUntil(() -> harness.getMetric(CANDIDATE, "page_errors") > 0, 100);
     harness.getHost(CANDIDATE).getStateDisk().setFull(false);
