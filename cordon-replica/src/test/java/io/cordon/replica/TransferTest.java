@@ -222,7 +222,6 @@ class TransferTest {
   @Test
   void candidateWhoseDiskFillsDuringTheLastChunksJoinsOnceItHasSpace() {
     harness.runLoad(0, 1_500);
-    // Keeps the last chunk and the commit in the disk queue together.
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(10, 20));
     harness.group.addCandidate(CANDIDATE);
     harness.waitUntil(
