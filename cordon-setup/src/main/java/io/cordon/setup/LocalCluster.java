@@ -2,6 +2,7 @@ package io.cordon.setup;
 
 import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
+import io.cordon.client.VerifiedState;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the managers of a cluster directory. A process id file records each. */
 public final class LocalCluster {
@@ -36,12 +38,13 @@ public final class LocalCluster {
 
   /**
    * Starts the managers that are not running, waits until all objects serve, and returns how many
-   * it started. On failure it stops those again, unless operators must confirm the time. On success
-   * they outlive this process.
+   * it started. On failure it stops those again, unless the log runs, which a repair needs. On
+   * success they outlive this process.
    */
   public int startManagers(long timeoutMs) throws IOException, InterruptedException {
     ClusterIdentity cluster = ClusterFiles.readIdentityWithEpochs(directory.getGenesisFile());
     Map<Path, Process> started = new LinkedHashMap<>();
+    String refusalReason;
     try {
       for (Path hostDirectory : listHostDirectories()) {
         if (findManager(hostDirectory).isEmpty()) {
@@ -50,15 +53,15 @@ public final class LocalCluster {
           Files.writeString(hostDirectory.resolve(PID_FILE_NAME), process.pid() + "\n");
         }
       }
-      if (waitUntilServing(cluster, started, timeoutMs)) {
+      refusalReason = waitUntilServing(cluster, started, timeoutMs);
+      if (refusalReason == null) {
         return started.size();
       }
     } catch (IOException e) {
       stopManagers(started.keySet());
       throw e;
     }
-    throw new IOException(
-        "the managers are running, but refuse requests: " + Limits.UNCONFIRMED_TIME_REASON);
+    throw new IOException("the managers are running, but refuse requests: " + refusalReason);
   }
 
   /** Stops every running manager, with SIGKILL after a timeout, and returns how many there were. */
@@ -89,8 +92,8 @@ public final class LocalCluster {
     return runningCount;
   }
 
-  /** Returns false if the cluster does not serve because its log time is unconfirmed. */
-  private static boolean waitUntilServing(
+  /** Returns null if the cluster serves, or why it does not although its log runs. */
+  private static @Nullable String waitUntilServing(
       ClusterIdentity cluster, Map<Path, Process> started, long timeoutMs)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
@@ -102,17 +105,22 @@ public final class LocalCluster {
           break;
         } catch (IOException e) {
           checkAlive(started);
-          if (getElapsedMs(startNs) >= timeoutMs) {
+          Optional<VerifiedState> state = tryFetchState(client);
+          if (state.isPresent() && state.get().getStanding().getTimeUnconfirmed()) {
+            return Limits.UNCONFIRMED_TIME_REASON;
+          } else if (getElapsedMs(startNs) >= timeoutMs) {
+            if (state.isPresent()
+                && state.get().isRecent(cluster.getParameters(), client.getLogTimeMs())) {
+              return String.valueOf(e.getMessage());
+            }
             throw e;
-          } else if (isTimeUnconfirmed(client)) {
-            return false;
           }
         }
       }
       waitUntilAnswering(client, started);
     }
     checkAlive(started);
-    return true;
+    return null;
   }
 
   /** The other managers can serve before a started one has tried to open its ports. */
@@ -136,11 +144,11 @@ public final class LocalCluster {
     }
   }
 
-  private static boolean isTimeUnconfirmed(CordonClient client) {
+  private static Optional<VerifiedState> tryFetchState(CordonClient client) {
     try {
-      return client.fetchStatus(SERVING_CHECK_MS).getStanding().getTimeUnconfirmed();
+      return Optional.of(client.fetchStatus(SERVING_CHECK_MS));
     } catch (IOException _) {
-      return false; // No manager has a certified state yet.
+      return Optional.empty(); // No manager has a certified state yet.
     }
   }
 
