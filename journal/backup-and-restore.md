@@ -26,3 +26,21 @@ overloaded by other work (load average about 100), so read these as upper bounds
 | `backup` again, during writes, with less other work | 6 s | 6 s |
 | `verify` | 5 s | 4 s |
 | `restore cluster` | 8 s | 5 s |
+
+## Shared proofs
+
+After 9,000 enrolments the cluster state has 1.6 to 1.9 MB, and each of 300 objects fetched, verified and stored it. The argument above, that one proof cannot serve all objects, had hidden that one can serve many.
+
+| option | verdict |
+|---|---|
+| A Merkle root of the checkpoints in the summary | Changes every record and both verifiers |
+| Pin all checkpoints at the start | Hosts would retain old pages for the whole backup |
+| Hard links between equal proofs | No new format, but `cp` and object stores expand them |
+| **Reuse a proof until a host lacks its checkpoint, and store it once** | Chosen, and the only one built |
+
+| 3,000 prescriptions, five idle managers on three busy cores, one run each | size | `backup` | `verify` |
+|---|---|---|---|
+| 9db95b8d | 478 MB | 50.4 s | 6.6 s |
+| Shared proofs | 5.6 MB, with two proofs | 13.5 s | 2.5 s |
+
+Under load and with encryption, a backup of 9,645 prescriptions had 4.8 MB and took 24 s. Objects are still downloaded and synced one after another, because parallel ones would break the timeouts for slow links.

@@ -83,3 +83,24 @@ The target holds only for a small cluster on a machine with spare processor time
 Five alternating starts of an empty host took 3.0 to 3.8 s until it had recovered its stores, 2.8 to 3.3 s with the cache's jars and libraries, and 1.5 to 1.8 s with a class archive too.
 A manager does not write that archive itself, because the unit would then need writable code. `create-manager-cache` does, outside the unit.
 Its training first included a request. One of 14 runs on saturated cores then failed without a message, probably at that request's timeout, so the request was dropped.
+
+## Enrolled clients and 400 hosts
+
+Every earlier series used a key from the genesis file. An enrolled client's `request` downloaded the whole management history to learn its id, and parsed 9,000 names in `epochs.json`.
+The cache now holds that id for one operator sequence, since only an operator change can alter it. It also holds the parsed `epochs.json` and the cluster id.
+
+| 300 objects and 9,000 clients; medians in seconds | 9db95b8d | afterwards |
+|---|---|---|
+| Three busy cores, 9 alternating runs: `request` of an enrolled client | 1.17 | 0.80 |
+| The same, with a genesis key; `status` | 0.82; 0.73 | 0.84; 0.68 |
+| `status` with 396 further hosts that only answer that query; afterwards, a loop for each core makes the handshakes | 2.15 | 1.74 |
+| Four free cores, 7 domains, three clusters with 5 runs each: `request` | 0.66, 0.62, 0.64 | 0.64, 0.59, 0.46 |
+| The same, `status` | 0.59, 0.55, 0.57 | 0.53, 0.48, 0.39 |
+| With 40 domains and 16 objects: `request` | 0.76, 0.65, 0.70 | 0.62, 0.61, 0.79 |
+| The same, `status` | 0.63, 0.57, 0.66 | 0.50, 0.49, 0.74 |
+
+The guess that the genesis file was the bottleneck was wrong: Netty's initialization, on another thread, takes as long. Archive relocation, huge pages, Netty's allocator and its leak detection changed nothing beyond the noise.
+
+**The target is missed on 400 machines under load:** `request` took 1.3 to 1.7 s, and `status` 1.9 to 2.7 s. A cold JVM spends 2 ms on a handshake, and `status` makes 400. The time of `request` there was not analysed.
+
+`init` with 9,000 clients took 29.5 s for two syncs a key, one after another. With 32 threads it took 3.7 s, in another run on the same busy disk.

@@ -108,3 +108,19 @@ The existing `epochs.json` had a full membership for each epoch: by calculation 
 heap. With only the changed hosts and domains it has 3.2 MB, mostly certificates.
 
 [receipt-size.md](receipt-size.md) has the rest of the bound, and the names of clients.
+
+## Four cores and 9,000 keys
+
+The target was 10,000 requests/s. `bin/benchmark-gateway` alternated 9db95b8d with a later commit, whose gateway has the same request path. Cells are thousands of requests a second, in the order of the runs.
+
+| cluster, callers | 9db95b8d | ff38cb73, or 63fc6417 with 40 domains |
+|---|---|---|
+| 7 domains and 300 objects, 4,096 | 7.2, 15.7, 15.7 | 9.1, 16.1, 15.5 |
+| The same, 9,000 | 11.6, 16.0, 17.4 | 12.5, 15.7, 20.7 |
+| 40 domains and 16 objects, 9,000 | 4.5, 6.9, 6.6 | 6.1, 6.0, 3.8 |
+
+In the first pair with 7 domains, the machine lost 244 and 124 processor seconds to its host's other tenants. With 40 domains every run failed 28 to 2,987 of the gateway's requests, and the Java client
+was slower than the gateway. The 377 to 784 µs a request there would not allow 10,000 a second, but they come from about 30,000 requests to an overloaded cluster, so they include retries and compilation.
+
+A profile at 2,100 requests/s with 4 domains was flat again: 34% in the HTTP loops, 28% in the client's loop, and no method above 5%. The scan of 18,000 credential files took 5% of a core. Nothing on the request path was changed.
+A first start created 9,000 tokens with one sync after another, in 18 s. With eight threads it took 7 s.

@@ -79,3 +79,19 @@ Two other pharmacies sent 7,272 and 6,564 requests through one gateway process, 
 Two times need work. After 9,000 enrolments each object's proof in a backup has 1.9 MB, so a backup of 3,000 prescriptions took 535 MB. And after a cancelled drain, the 300 objects needed 109 s to have all their copies.
 
 `bin/ansible-trial` restarted five domains under load, with an interruption, and none of its 27,000 requests failed. Its first run stopped because 240 s of load ended before the restart did.
+
+## The command trial
+
+`bin/command-trial` now repeats these commands, and [the manual](../docs/cli.md#times) has its times. Eight pharmacies sent 10,560 and 12,800 requests through one gateway process, and none failed.
+The encrypted export, and a cluster restored from the encrypted backup and archive, had every write that was confirmed before them. The backup's size is [fixed](backup-and-restore.md#shared-proofs).
+The 109 s after a cancelled drain were not the command's, which takes 3 s. At ff38cb73 the host built its 300 copies one at a time, in 71 s.
+
+## A real systemd
+
+`install.yml` and `upgrade.yml` ran over SSH against one Debian 12 host, in QEMU 7.2 with software emulation and without load. The unit waited for NTP until the runbook's override, reported readiness,
+used the class archive and served in its sandbox. After SIGKILL it restarted and still had a confirmed write.
+
+- With three emulated processors, at least six starts of the JVM crashed, which failed `upgrade.yml` twice. Each crash was at the entry of a different JDK method that C1 had compiled.
+  With one processor the playbook passed, in one run. Stale translations in the emulator would explain both, but that was not proven.
+- `change prepare` could not load a service jar within its 20 s under emulation, so a jar's child JVM has not run in the unit's sandbox.
+- Neither Debian nor the available conda-forge packages had Grafana.
