@@ -18,7 +18,14 @@ public record FeedOptions(boolean follow, long pollIntervalMs, long timeoutMs) {
   private static final long MIN_LATENCY_MS = 250;
   private static final long MAX_LATENCY_MS = 2_000;
 
-  long computePollIntervalMs(int objectCount, long readLatencyMs) {
+  /** Each object has its own phase, because a burst of reads delays other clients' requests. */
+  long computeNextReadMs(int object, int objectCount, long readStartMs, long readLatencyMs) {
+    long intervalMs = computePollIntervalMs(objectCount, readLatencyMs);
+    long earliestMs = readStartMs + intervalMs / 2;
+    return earliestMs + Math.floorMod(intervalMs * object / objectCount - earliestMs, intervalMs);
+  }
+
+  private long computePollIntervalMs(int objectCount, long readLatencyMs) {
     return pollIntervalMs > 0
         ? pollIntervalMs
         : Math.max(

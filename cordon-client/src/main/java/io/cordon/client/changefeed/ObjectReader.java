@@ -73,9 +73,8 @@ final class ObjectReader {
       headOutcome = null;
       readingHead = false;
       nextReadMs =
-          readStartMs
-              + options.computePollIntervalMs(
-                  objectCount, environment.getMonotonicTimeMs() - readStartMs);
+          options.computeNextReadMs(
+              object, objectCount, readStartMs, environment.getMonotonicTimeMs() - readStartMs);
       if (acceptHeadOutcome(outcome)) {
         return true;
       }
