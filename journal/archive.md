@@ -16,6 +16,8 @@ The chain also detects an alteration only at the next block, which can be in ano
 A restore that took its clients from the backup would undo later revocations, and give a later client's id, and so its claims, to the next one enrolled.
 So the manifest has the newest `StateProof`, and the `changefeed` role may fetch that. It lists hosts and clients, but no request data.
 
+Fuzzing found that `verify` ignored the position in a segment's header, by which a restore skips segments. It accepted an altered archive that a restore refused, and now checks that position.
+
 ## Encryption
 
 | library | verdict |

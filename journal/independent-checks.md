@@ -116,7 +116,7 @@ The aimed simulations now started from a stored state, and ended by reading the 
 | 8 | A read error of 300 ms at the start of all holders stopped the object until another restart | Fixed: the snapshot is opened again |
 | 9 | A jar of 0.2.0 did not load if an unused class threw an `Error` in its initializer | Fixed |
 | 10 | Exclusions lowered f, and readmission raised it again. Then 1,108 of 1,244 sampled receipts verified only with `--allow-unendorsed`. | As `gateway.md` says, so the check was wrong. With that option for just those epochs, all verified. A record keeps only f + 1 of its f + 2 signatures; the last would have sufficed. |
-| 11 | `index --follow` exited at once when it started while every host was down | **Open** |
+| 11 | `index --follow` exited at once when it started while every host was down | Fixed, also for `archive` and `changefeed` |
 | 12 | Five hosts whose reads failed kept so many batches that one exceeded the simulator's bound | The seed passes at dc9a5d59. The cause was not confirmed. |
 
 `ReplayFilter` charged the second proposer of a request, which a fast hostile relay could make the correct one. That was found by reading, and dd727338 addresses it.

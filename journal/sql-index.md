@@ -13,7 +13,7 @@ Only the last was built.
 | Secondary entries in the service | A patient's prescriptions are in different objects, and there is no transaction across objects |
 | Execute the service on the SQL rows | No second copy of any rule, but each change must read its prescription and all its claims first |
 | Copy `fills_remaining` from each result | Wrong: a rebill to an approved claim returns that claim's old counts, although it releases a fill |
-| **Combine a page's changes by prescription, and write without reading** | Five batched statements for each page. `fills_remaining` is recounted from the claims. |
+| **Combine a page's changes by prescription, and write without reading** | A few batched statements for each transaction. `fills_remaining` changes by the claims that were inserted or released. |
 
 The price is that `PrescriptionUpdate` knows what each operation writes. `IndexTest` compares it with the service's state after thousands of random requests, and the index refuses a jar or a later revision.
 
@@ -36,4 +36,17 @@ The price is that `PrescriptionUpdate` knows what each operation writes. `IndexT
 | `synchronous=off`, with which a power loss can corrupt the file | 11,800 to 12,700 |
 
 The guess that reads were the cost was wrong. Rare checkpoints mostly turn the writes into stalls, so no setting was adopted.
-Neither database reaches, on two cores, the 12,600 changes/s of 20,000 requests/s. PostgreSQL could, with one connection for each group of objects; that is not built.
+
+A second attempt timed each phase, in µs a change: statements 38 to 74, the commit 20, the checkpoint 45. All of it ran on a busy machine.
+
+| step | changes/s | kept |
+|---|---|---|
+| Pages of 1 KiB | 8,000, unchanged | No |
+| No recount of a prescription's claims, which read up to 100,000 rows | SQLite from 5,300 to 7,300 with Zipf popularity; unchanged without | Yes |
+| That, with `fillfactor` 90 and asynchronous commits | PostgreSQL from 9,500 to 17,400; uniform, from 8,900 to 12,900 | Yes; not measured separately |
+| Transactions of 128,000 changes, not 4,000 | SQLite from 7,300 to 13,700; PostgreSQL unchanged | As a group commit, which also reads the feed during a transaction |
+| A checkpoint every 200,000 pages | From 8,800 to 10,200 | No |
+| **Checkpoints on a second thread** | From 8,300 to 17,100, in transactions of 8,000 | Yes. Larger transactions then gain nothing. |
+| That, with `mmap_size` | 16,900 | No |
+
+The first and the last three rows are from a script with the same statements. The benchmark's uniform ids had hidden the recount.
