@@ -55,3 +55,10 @@ But a member that no holder serves then gets complaints, and its voters get none
 
 It required a view of one member. A learner and early spares now join in the commit that removes the others, so that view never exists, and its learner was a second copy.
 The scenario now has no learner, and requires that exactly one copy of each object survives and that all 32 killed members are replaced. That took 5.8 s.
+
+## Still open
+
+- **Thirteen of 40 domains that withhold in turn** fail requests for 10.5 and 11.4 s, and did for 10.5 and 11.2 s with the earlier probes. The first set leaves after 6.8 s, and each of three more about 3 s later.
+- **`starvation` on four cores** convicts nobody, but refuses 12% of the requests afterwards. Its median was 1.2 s before the fault, and builds shared the cores.
+- **`pauses-under-attack` on four cores** failed 458 of 9,000 requests at 9db95b8d, and 1,379 and 1,288 at 5ebc2621. Both builds displaced paused correct members.
+  Other commits lie between them. But its hostile members answer only witnesses, so spacing their demands probably delays every request.
