@@ -3,11 +3,13 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -36,6 +38,18 @@ record ChangeDriver(LogDriver driver) {
       assertThat(applyChange(change)).isEmpty();
       driver.runUntil(() -> driver.machine.listGroupTransitions().isEmpty(), 5_000);
     }
+  }
+
+  OperatorAction.Builder createHostAddition(String domain, int host, int capacity) {
+    OperatorAction.Builder action = OperatorAction.newBuilder();
+    action
+        .getAddHostBuilder()
+        .setDomain(domain)
+        .getHostBuilder()
+        .setName("host" + host)
+        .setCapacity(capacity)
+        .setPublicKey(driver.cluster.getScheme().derivePublicKey(TestCluster.getHostKey(host)));
+    return action;
   }
 
   SignedOperatorChange signChange(List<Integer> operators, OperatorChange.Builder change) {

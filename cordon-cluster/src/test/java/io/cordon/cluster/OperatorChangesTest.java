@@ -9,7 +9,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.AddHost;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Client;
@@ -356,19 +355,7 @@ class OperatorChangesTest {
   }
 
   private OperatorAction.Builder addHost(String domain, int host) {
-    return OperatorAction.newBuilder()
-        .setAddHost(
-            AddHost.newBuilder()
-                .setDomain(domain)
-                .setHost(
-                    Host.newBuilder()
-                        .setName("host" + host)
-                        .setCapacity(8)
-                        .setPublicKey(
-                            driver
-                                .cluster
-                                .getScheme()
-                                .derivePublicKey(TestCluster.getHostKey(host)))));
+    return new ChangeDriver(driver).createHostAddition(domain, host, /* capacity= */ 8);
   }
 
   private static OperatorAction.Builder setStandby(String domain, int host) {

@@ -13,12 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The state machine of 40 domains with default learners, and a model of their hosts. A host
- * downloads one state at a time, an urgent one first. Sources are never the limit.
+ * A state machine and a model of its hosts. A host downloads one state at a time, an urgent one
+ * first. Sources are never the limit.
  */
 final class RepairModel {
   final LogDriver driver;
@@ -33,7 +34,7 @@ final class RepairModel {
 
   RepairModel(TestCluster.Builder builder) {
     driver = new LogDriver(builder);
-    driver.checksRestore = false;
+    driver.checksRestore = driver.cluster.getIdentity().getObjectCount() < 100;
     driver.runFor(6_000);
     driver.progressFilter = learner -> !hasState(learner);
     driver.joinFilter = this::hasState;
@@ -68,13 +69,25 @@ final class RepairModel {
     runUntil(() -> driver.logTimeMs >= endMs, Long.MAX_VALUE);
   }
 
-  /** Submits the votes of all holders for one batch of each object. */
-  void submitBatches() {
-    for (Group group : streamGroups().filter(other -> Views.hasQuorum(other.getView())).toList()) {
+  /**
+   * Submits the votes of all holders for one batch of each object whose {@code batchKib} is not 0.
+   */
+  void submitBatches(IntUnaryOperator batchKib) {
+    for (Group group :
+        streamGroups()
+            .filter(
+                other ->
+                    Views.hasQuorum(other.getView())
+                        && batchKib.applyAsInt(other.getView().getObject()) > 0)
+            .toList()) {
       List<Member> holders = Views.listHolders(group);
       var batch = driver.createBatch(group.getView().getObject(), holders.getFirst());
       for (Member holder : holders) {
-        driver.getPayload(holder.getDomain()).addVotes(LogDriver.createVote(batch, holder));
+        driver
+            .getPayload(holder.getDomain())
+            .addVotes(
+                LogDriver.createVote(batch, holder).toBuilder()
+                    .setBatchKib(batchKib.applyAsInt(batch.getObject())));
       }
     }
   }
@@ -113,6 +126,14 @@ final class RepairModel {
     Comparator<Member> order =
         Comparator.<Member, Boolean>comparing(learner -> getGroup(learner).getUrgent())
             .thenComparing(learner -> downloadTimesMs.getOrDefault(learner.getReplicaId(), 0L));
+    for (Group group : streamGroups().toList()) {
+      for (Member former : group.getFormerMembersList()) {
+        if (Views.findByHost(group.getCandidatesList(), former.getHost())
+            instanceof Member reusing) {
+          downloadTimesMs.put(reusing.getReplicaId(), urgentTransferMs);
+        }
+      }
+    }
     Map<Integer, Member> downloadsByHost = new HashMap<>();
     streamGroups()
         .flatMap(group -> group.getCandidatesList().stream())

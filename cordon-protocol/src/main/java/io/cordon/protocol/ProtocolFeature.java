@@ -73,6 +73,9 @@ public enum ProtocolFeature {
    */
   HOST_COMPLAINTS(4),
 
+  /** Copies move between the hosts of a domain, by load. */
+  BALANCING(4),
+
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4);
 

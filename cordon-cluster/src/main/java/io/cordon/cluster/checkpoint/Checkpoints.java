@@ -376,6 +376,7 @@ public final class Checkpoints {
         Cause.CAUSE_CHECKPOINT_VOIDED);
     // The log does not know which checkpoint a candidate has loaded.
     viewChanges.cancelCandidates(group, candidate -> true);
+    viewChanges.cancelSuccessors(group, _ -> true);
     Map<Long, CertifiedCheckpoint.Builder> voided = group.checkpoints.certified.tailMap(height);
     voided.forEach(
         (voidedHeight, item) -> {

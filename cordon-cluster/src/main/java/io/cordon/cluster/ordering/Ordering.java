@@ -446,6 +446,7 @@ public final class Ordering {
   private void appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {
     OrderChain chain = group.chain;
     chain.kibSinceCheckpoint += entry.getBatchKib();
+    state.recordLoad(group, entry.getBatchKib());
     boolean checkpoint =
         entry.getCheckpoint()
             || chain.kibSinceCheckpoint >= MAX_CHECKPOINT_KIB

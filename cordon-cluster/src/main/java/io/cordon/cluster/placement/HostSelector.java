@@ -152,8 +152,12 @@ public final class HostSelector {
 
   /** Returns whether the host can take a spare, and then still a member. */
   boolean hasSpareCapacity(int host) {
-    return !isDedicatedStandby(host)
-        && state.hostLoads[host] + 1 < getCopyLimit(host, /* lastResort= */ false);
+    return state.hostLoads[host] < getSpareLimit(host);
+  }
+
+  /** Returns the number of copies up to which the host takes spares. */
+  int getSpareLimit(int host) {
+    return isDedicatedStandby(host) ? 0 : getCopyLimit(host, /* lastResort= */ false) - 1;
   }
 
   /** Returns whether the host can take a learner that settling needs, if need be by an eviction. */

@@ -29,9 +29,13 @@ public final class Joins {
 
   /** Returns whether the join, of a candidate of {@code domain}, was recorded and can admit it. */
   public boolean applyJoin(int domain, Join join) {
-    if (!(state.findGroupOfReplica(join.getReplicaId()) instanceof GroupState group)
-        || !(group.findCandidate(join.getReplicaId(), domain)
-            instanceof CandidateRecord.Builder candidate)) {
+    if (!(state.findGroupOfReplica(join.getReplicaId()) instanceof GroupState group)) {
+      return false;
+    }
+    CandidateRecord.Builder successor = group.findSuccessor(join.getReplicaId(), domain);
+    CandidateRecord.Builder candidate =
+        successor != null ? successor : group.findCandidate(join.getReplicaId(), domain);
+    if (candidate == null) {
       return false;
     }
     if (isProgressReport(join) && state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
@@ -53,7 +57,9 @@ public final class Joins {
         Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
     candidate.setJoin(join);
     boolean ready = isReady(group, candidate);
-    if (ready && state.isEnabled(ProtocolFeature.LEARNERS)) {
+    if (ready && successor != null) {
+      state.changes.placementRequired = true;
+    } else if (ready && state.isEnabled(ProtocolFeature.LEARNERS)) {
       Candidates.recordCompleteCopy(state, group, candidate);
     }
     return ready;

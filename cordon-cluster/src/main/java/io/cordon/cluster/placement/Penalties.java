@@ -101,10 +101,15 @@ public final class Penalties {
         && state.getActiveMs() >= state.progress.getUnreliableEndMs()) {
       return group.getRanking();
     }
-    List<Integer> ranking = new ArrayList<>(group.getRanking());
+    List<Integer> ranking = new ArrayList<>(group.getRanking().size());
+    List<Integer> ineligibleDomains = new ArrayList<>();
     long[] remainingMs = new long[state.domains.size()];
-    ranking.forEach(domain -> remainingMs[domain] = getRemainingMs(state, group, domain));
-    ranking.sort(Comparator.comparingLong(domain -> remainingMs[domain]));
+    for (Integer domain : group.getRanking()) {
+      remainingMs[domain] = getRemainingMs(state, group, domain);
+      (remainingMs[domain] == 0 ? ranking : ineligibleDomains).add(domain);
+    }
+    ineligibleDomains.sort(Comparator.comparingLong(domain -> remainingMs[domain]));
+    ranking.addAll(ineligibleDomains);
     return ranking;
   }
 

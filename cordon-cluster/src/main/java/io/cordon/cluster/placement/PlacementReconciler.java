@@ -41,6 +41,8 @@ public final class PlacementReconciler {
   private final TransferQueue queue;
   private final StalledCandidates stalledCandidates;
   private final LearnerPlanner learners;
+  private final Moves moves;
+  private final Balancer balancer;
 
   public PlacementReconciler(
       ClusterState state,
@@ -58,11 +60,14 @@ public final class PlacementReconciler {
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
     learners = new LearnerPlanner(state, hostSelector, queue, this::acceptsCandidate);
+    moves = new Moves(state, viewChanges, hostSelector, joins);
+    balancer = new Balancer(state, viewChanges, hostSelector);
   }
 
   /** Publishes the commit's views, and then places and cancels candidates. */
   public void reconcileGroups(boolean sweepDue) {
     purgatory.convictOnComplaints();
+    moves.updateMoves();
 
     List<GroupState> groups = selectGroups(sweepDue);
     groups.forEach(this::updateMembers);
@@ -87,6 +92,9 @@ public final class PlacementReconciler {
     }
     queue.placeCandidates(this::streamFreeDomainHosts);
     groups.forEach(this::publishUrgency);
+    if (state.isEnabled(ProtocolFeature.BALANCING)) {
+      balancer.balanceHosts();
+    }
   }
 
   /**

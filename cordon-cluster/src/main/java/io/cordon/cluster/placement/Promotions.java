@@ -278,10 +278,7 @@ final class Promotions {
           Demand.isDisplaceable(displaced) ? Cause.CAUSE_COMPLAINTS : Cause.CAUSE_DISPLACED);
     }
     viewChanges.promoteCandidate(group, candidate);
-    // Leaving ends a member's probes and complaints, so a drain waits until they can act.
-    if (state.isEnabled(ProtocolFeature.DRAIN_DELAY)) {
-      group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
-    }
+
     if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {
       group.placement.setNextReturnMs(state.getActiveMs() + state.timeouts.observationMs);
     }

@@ -40,6 +40,7 @@ public final class ViewChanges {
     for (GroupState group : state.groups) {
       removeMembers(group, member -> hostFilter.test(member.host), cause);
       cancelCandidates(group, candidate -> hostFilter.test(candidate.getMember().getHost()));
+      cancelSuccessors(group, successor -> hostFilter.test(successor.getHost()));
     }
   }
 
@@ -50,6 +51,10 @@ public final class ViewChanges {
             || group.findCandidate(replicaId, domain) != null)) {
       state.changes.resignedReplicaIds.add(replicaId);
       FailingHosts.recordResignation(state, group, domain, replicaId);
+    } else if (group != null
+        && group.findSuccessor(replicaId, domain) instanceof CandidateRecord.Builder successor) {
+      FailingHosts.recordFailure(state, successor.getMember().getHost());
+      state.changes.placementRequired = true;
     }
   }
 
@@ -68,6 +73,7 @@ public final class ViewChanges {
   }
 
   void removeMember(GroupState group, MemberState member, Cause cause) {
+    cancelSuccessors(group, successor -> successor.getDomain() == member.domain);
     group.tallies.removeVoter(member.voterMask);
     if (state.isEnabled(ProtocolFeature.LEARNERS)) {
       // These are from before its promotion.
@@ -96,6 +102,30 @@ public final class ViewChanges {
 
   /** Returns the new candidate, which is a spare. */
   CandidateRecord.Builder addCandidate(GroupState group, int host) {
+    CandidateRecord.Builder candidate = createCandidate(group, host);
+    group.addCandidate(candidate);
+    return candidate;
+  }
+
+  /** Starts a move to {@code host} of the replica that its domain has. */
+  void addSuccessor(GroupState group, int host) {
+    group.successors.put(state.roster.getDomainOf(host), createCandidate(group, host));
+  }
+
+  public void cancelSuccessors(GroupState group, Predicate<Member> filter) {
+    for (CandidateRecord.Builder successor : List.copyOf(group.successors.values())) {
+      Member member = successor.getMember();
+      if (filter.test(member)) {
+        group.successors.remove(member.getDomain());
+        state.hostLoads[member.getHost()]--;
+        // Its host deletes the copy once a later checkpoint has settled.
+        group.chain.checkpointRequired = true;
+        recordCandidate(group, member, true);
+      }
+    }
+  }
+
+  private CandidateRecord.Builder createCandidate(GroupState group, int host) {
     checkInvariant(
         state.hostLoads[host] < state.roster.getHost(host).getCapacity(),
         "host %d has no free capacity",
@@ -113,7 +143,7 @@ public final class ViewChanges {
             .setPlacedMs(state.getActiveMs())
             .setState(CandidateRecord.State.SPARE)
             .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
-    group.addCandidate(added);
+
     state.hostLoads[host]++;
     recordCandidate(group, member, false);
     return added;
@@ -124,6 +154,8 @@ public final class ViewChanges {
       group.removeCandidate(candidate.getMember().getDomain());
       state.hostLoads[candidate.getMember().getHost()]--;
       recordCandidate(group, candidate.getMember(), true);
+      cancelSuccessors(
+          group, successor -> successor.getDomain() == candidate.getMember().getDomain());
       markTried(group, candidate.getMember().getDomain());
       if (state.isEnabled(ProtocolFeature.LEARNERS)) {
         retireLearner(group, candidate);
@@ -191,6 +223,10 @@ public final class ViewChanges {
                     Math.max(
                         candidate.getReportedHeight(), candidate.getJoin().getCheckpointHeight()))
                 .build()));
+    // Leaving ends a member's probes and complaints, so a drain waits until they can act.
+    if (state.isEnabled(ProtocolFeature.DRAIN_DELAY)) {
+      group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
+    }
     markTried(group, member.getDomain());
     state.changes.markViewChanged(group);
   }

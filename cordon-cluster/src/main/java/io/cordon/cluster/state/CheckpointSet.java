@@ -118,7 +118,7 @@ public final class CheckpointSet {
     return item != null && item.getCheckpoint().getStateRoot().equals(stateRoot);
   }
 
-  List<Long> listDisputedHeights() {
+  public List<Long> listDisputedHeights() {
     List<Long> heights = new ArrayList<>();
     for (PendingCheckpoint.Builder item : pending.values()) {
       if (item.getDisputeEndMs() != 0) {

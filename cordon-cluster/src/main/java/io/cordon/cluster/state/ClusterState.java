@@ -74,6 +74,7 @@ public final class ClusterState {
       GroupState group = new GroupState(groups.size(), groupRecord, configs);
       group.members.forEach(member -> hostLoads[member.host]++);
       group.candidates.forEach(candidate -> hostLoads[candidate.getMember().getHost()]++);
+      group.successors.values().forEach(successor -> hostLoads[successor.getMember().getHost()]++);
       groups.add(group);
     }
     record.getBundlesList().forEach(bundle -> bundles.put(bundle.getDigest(), bundle.toBuilder()));
@@ -151,6 +152,17 @@ public final class ClusterState {
     return isEnabled(ProtocolFeature.LEARNERS) && getCopyCount(group) >= requiredHolderCount
         ? requiredHolderCount
         : 0;
+  }
+
+  public void recordLoad(GroupState group, int batchKib) {
+    if (isEnabled(ProtocolFeature.BALANCING)) {
+      group.placement.setOrderedKib(group.placement.getOrderedKib() + batchKib);
+    }
+  }
+
+  /** Returns the same index for all objects that are bundled with the group's. */
+  public int getFirstBundledObject(GroupState group) {
+    return placement.listBundledObjects(group.object).getFirst();
   }
 
   /** Returns whether {@code host} has a replica of an object that is bundled with the group's. */

@@ -44,6 +44,9 @@ public final class GroupState {
   public final List<CandidateRecord.Builder> candidates =
       Collections.unmodifiableList(mutableCandidates);
 
+  /** By domain, the copies that are being built to replace its member or learner. */
+  public final TreeMap<Integer, CandidateRecord.Builder> successors = new TreeMap<>();
+
   public final List<FormerLearner> formerLearners;
   public final List<FormerMember> formerMembers;
   public final TreeMap<Integer, DomainPenalty> penalties = new TreeMap<>();
@@ -74,6 +77,9 @@ public final class GroupState {
     lostBatch = record.getLostBatch().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
     record.getCandidatesList().forEach(candidate -> appendCandidate(candidate.toBuilder()));
+    record
+        .getSuccessorsList()
+        .forEach(item -> successors.put(item.getMember().getDomain(), item.toBuilder()));
     formerLearners = new ArrayList<>(record.getFormerLearnersList());
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
@@ -94,6 +100,7 @@ public final class GroupState {
             .addAllPenalties(penalties.values());
     members.forEach(member -> record.addMembers(member.toRecord()));
     candidates.forEach(record::addCandidates);
+    successors.values().forEach(record::addSuccessors);
     tallies.addToRecord(record);
     checkpoints.addToRecord(record);
     return record.build();
@@ -106,6 +113,7 @@ public final class GroupState {
         - chain.getFirstHeight()
         + tallies.getTallyCount()
         + candidates.size()
+        + successors.size()
         + formerMembers.size()
         + formerLearners.size()
         + views.getViewsCount()
@@ -187,6 +195,13 @@ public final class GroupState {
   public CandidateRecord.@Nullable Builder findCandidate(long replicaId, int domain) {
     return domain < candidateIdsByDomain.length && candidateIdsByDomain[domain] == replicaId
         ? candidatesByDomain[domain]
+        : null;
+  }
+
+  public CandidateRecord.@Nullable Builder findSuccessor(long replicaId, int domain) {
+    CandidateRecord.Builder successor = successors.get(domain);
+    return successor != null && successor.getMember().getReplicaId() == replicaId
+        ? successor
         : null;
   }
 
@@ -310,11 +325,13 @@ public final class GroupState {
     if (lostBatch.hasQuery()) {
       group.setLostBatchQuery(lostBatch.getQuery());
     }
-    candidates.stream()
-        .filter(candidate -> !Candidates.pinsCheckpoint(candidate))
-        .forEach(spare -> group.addSpareReplicaIds(spare.getMember().getReplicaId()));
-    for (CandidateRecord.Builder candidate : candidates) {
+    List<CandidateRecord.Builder> listedCandidates = new ArrayList<>(candidates);
+    listedCandidates.addAll(successors.values());
+    for (CandidateRecord.Builder candidate : listedCandidates) {
       group.addCandidates(candidate.getMember());
+      if (!Candidates.pinsCheckpoint(candidate)) {
+        group.addSpareReplicaIds(candidate.getMember().getReplicaId());
+      }
       if (Candidates.isComplete(candidate)) {
         group
             .addCompleteLearnersBuilder()

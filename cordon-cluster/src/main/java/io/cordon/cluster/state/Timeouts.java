@@ -52,6 +52,12 @@ public final class Timeouts {
   /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   public final long candidateLifetimeMs;
 
+  /** Interval between the balancer's plans: 2 s. */
+  public final long balanceIntervalMs;
+
+  /** One period of an object's load history: 10 s. */
+  public final long loadPeriodMs;
+
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
   public final long disputeMs;
 
@@ -82,6 +88,8 @@ public final class Timeouts {
     progressMs = attemptMs * 2;
     fillMs = attemptMs * 4;
     candidateLifetimeMs = suspicionMs * 15;
+    balanceIntervalMs = suspicionMs / 2;
+    loadPeriodMs = balanceIntervalMs * 5;
     disputeMs = suspicionMs * 5;
     purgatoryMs = parameters.getPurgatoryMs();
     drainRefillMs = Math.max(purgatoryMs, observationMs * 3);

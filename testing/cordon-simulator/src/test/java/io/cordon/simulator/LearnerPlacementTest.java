@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** Only the log gives a host a copy or a replica id, by rank and never in purgatory. */
 class LearnerPlacementTest {
+  /** After 20 s of proofs the log gives copies to the first 2f + 2 domains, which are 0 to 7. */
   @Test
-  void aProposerThatUsesEveryDomainAsAnEndorserStartsNoCopy() {
+  void aProposerThatUsesEveryDomainAsAnEndorserStartsNoCopyBeyondTheFirstEightRanks() {
     RankedCluster cluster =
         new RankedCluster(RankedCluster.createBuilder(10, 3), IntStream.range(0, 3));
     List<Integer> outsideHosts = List.of(8, 9);
@@ -29,7 +30,7 @@ class LearnerPlacementTest {
                       || cluster.isHostile(sender)
                       || outsideHosts.contains(sender)
                       || !RankedCluster.OBJECT_CHANNELS.contains(channel));
-          cluster.simulation.runForMs(15_000);
+          cluster.simulation.runForMs(30_000);
 
           assertThat(cluster.simulation.monitor.getLog().getRecords()).hasSize(recordCount);
           for (int index : outsideHosts) {

@@ -1,0 +1,171 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Five domains have a copy of each of 12 objects. Hosts 1 to 3 of domain 0 start with four each.
+ */
+class BalancerTest {
+  private static final int ADDED_HOST = 20;
+
+  private final RepairModel model =
+      new RepairModel(
+          TestCluster.newBuilder()
+              .setDomains(5, 4)
+              .setObjects(12, 4)
+              .setCapacity(20)
+              // Objects with different pins have no copysets.
+              .customizeGenesis(genesis -> genesis.getObjectsBuilder(0).addPinnedDomains(0)));
+  private final LogDriver driver = model.driver;
+  private final List<List<Integer>> initialDomains = listDomains();
+  private final int hotObject = driver.clusterState.getPlacedObjects(1).nextSetBit(0);
+  private final IntUnaryOperator unevenLoad = object -> object == hotObject ? 60 : 1;
+
+  @BeforeEach
+  void clearRecords() {
+    driver.records.clear();
+  }
+
+  @Test
+  void aSustainedHotObjectLosesItsNeighborsAndNoObjectChangesItsDomains() {
+    runLoad(50, unevenLoad);
+    assertThat(driver.records).isEmpty();
+
+    runLoad(200, unevenLoad);
+
+    assertThat(driver.clusterState.getPlacedObjects(1).stream()).containsExactly(hotObject);
+    assertThat(driver.getRemovalCauses()).containsOnly(Cause.CAUSE_DISPLACED);
+    driver.records.clear();
+    runLoad(100, unevenLoad);
+    assertThat(driver.records).isEmpty();
+  }
+
+  @Test
+  void aLoadThatPausesWithinEachMinuteMovesNothing() {
+    for (int cycle = 0; cycle < 3; cycle++) {
+      runLoad(35, unevenLoad);
+      runLoad(25, _ -> 1);
+    }
+
+    assertThat(driver.records).isEmpty();
+  }
+
+  @Test
+  void noLoadGivesAHostMoreThanFourThirdsOfItsShare() {
+    int otherHotObject = driver.clusterState.getPlacedObjects(2).nextSetBit(0);
+
+    runLoad(200, object -> object == hotObject || object == otherHotObject ? 60 : 1);
+
+    assertThat(countCopies(3)).isEqualTo(6);
+  }
+
+  @Test
+  void anAddedHostTakesItsShareOfAnIdleDomain() {
+    addHost();
+
+    model.runFor(120_000);
+
+    assertThat(List.of(1, 2, 3, ADDED_HOST)).extracting(this::countCopies).containsOnly(3);
+    assertThat(listDomains()).isEqualTo(initialDomains);
+  }
+
+  @Test
+  void aSuccessorThatNeverJoinsCostsNoHolderAndIsNotRepeatedSoon() {
+    driver.joinFilter = learner -> learner.getHost() != ADDED_HOST;
+    driver.progressFilter = _ -> false;
+    addHost();
+
+    runLoad(300, _ -> 1);
+
+    assertThat(driver.records)
+        .filteredOn(record -> record.hasCandidateChange() || record.hasViewChange())
+        .extracting(record -> record.getCandidateChange().getCancelled())
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aRecoveryCancelsTheMovesAndNoneStartsForAMinuteAfterIt() {
+    int object = startMove();
+    Member other = driver.getMembers((object + 1) % 12).getLast();
+
+    driver.getPayload(other.getDomain()).addResignedReplicaIds(other.getReplicaId());
+
+    model.runUntil(() -> countCopies(ADDED_HOST) == 0, 2_500);
+    model.runUntil(() -> model.hasCopies(5), 20_000);
+    assertThat(model.runUntil(() -> countCopies(ADDED_HOST) > 0, 70_000)).isGreaterThan(57_000);
+  }
+
+  @Test
+  void aMemberDoesNotEscapeComplaintsByAMove() {
+    int object = startMove();
+
+    driver.addComplaints(driver.getMembers(object).getFirst(), 2);
+    driver.applyCommit();
+
+    assertThat(countCopies(ADDED_HOST)).isZero();
+  }
+
+  @Test
+  void aSuccessorEndsWhenItsHostEntersPurgatoryEvenIfItJoinsInThatCommit() {
+    int object = startMove();
+    Member successor = Views.findReplicaOn(driver.clusterState.getGroup(object), ADDED_HOST);
+
+    driver.getPayload(0).addJoins(driver.createJoin(object, successor));
+    driver.getPayload(0).addHostReportsBuilder().setHost(ADDED_HOST).setDown(true);
+    driver.applyCommit();
+
+    assertThat(countCopies(ADDED_HOST)).isZero();
+    assertThat(driver.getRemovalCauses()).isEmpty();
+    assertThat(model.hasCopies(5)).isTrue();
+  }
+
+  /** Returns the object that moves to the added host. Each transfer then takes at least 9 s. */
+  private int startMove() {
+    driver.transferMs = 9_000;
+    addHost();
+    model.runUntil(() -> countCopies(ADDED_HOST) > 0, 70_000);
+    return driver.clusterState.getPlacedObjects(ADDED_HOST).nextSetBit(0);
+  }
+
+  private void addHost() {
+    ChangeDriver changes = new ChangeDriver(driver);
+    OperatorChange.Builder change =
+        OperatorChange.newBuilder()
+            .addActions(changes.createHostAddition("d00", ADDED_HOST, /* capacity= */ 20));
+    assertThat(changes.applyChange(change)).isEmpty();
+  }
+
+  /** After each commit, every domain must have its one holder of each object, in the same role. */
+  private void runLoad(int secondCount, IntUnaryOperator kibPerSecond) {
+    for (int commit = 0; commit < 10 * secondCount; commit++) {
+      if (commit % 10 == 0) {
+        model.submitBatches(kibPerSecond);
+      }
+      model.runFor(100);
+      assertThat(listDomains()).isEqualTo(initialDomains);
+    }
+  }
+
+  private List<List<Integer>> listDomains() {
+    return model
+        .streamGroups()
+        .flatMap(group -> Stream.of(group.getView().getMembersList(), Views.listHolders(group)))
+        .map(replicas -> replicas.stream().map(Member::getDomain).sorted().toList())
+        .toList();
+  }
+
+  private int countCopies(int host) {
+    return driver.clusterState.getPlacedObjects(host).cardinality();
+  }
+}
