@@ -61,4 +61,5 @@ The scenario now has no learner, and requires that exactly one copy of each obje
 - **Thirteen of 40 domains that withhold in turn** fail requests for 10.5 and 11.4 s, and did for 10.5 and 11.2 s with the earlier probes. The first set leaves after 6.8 s, and each of three more about 3 s later.
 - **`starvation` on four cores** convicts nobody, but refuses 12% of the requests afterwards. Its median was 1.2 s before the fault, and builds shared the cores.
 - **`pauses-under-attack` on four cores** failed 458 of 9,000 requests at 9db95b8d, and 1,379 and 1,288 at 5ebc2621. Both builds displaced paused correct members.
-  Other commits lie between them. But its hostile members answer only witnesses, so spacing their demands probably delays every request.
+  At 0254a6d0 it failed 871. I guessed that spacing the demands caused the rise, but spacing them only from 500 ms of lateness on failed 815, so that was not kept.
+  Some hostile members now leave after 18 to 20 s, not 12 s, so the longer tolerance is the next suspect.
