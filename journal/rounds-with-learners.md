@@ -14,3 +14,7 @@ fewer anchors or a shorter interval shorten a request? Pauses and packet costs e
 ## Third run
 
 **Question.** With cheaper pages, paced sources and bounded retries in blocked groups, does the main job fail no request with 100 million prescriptions? What do `silent`, `flood` and `withhold-replies` cost then, and what limits a load machine?
+
+## Fourth run
+
+**Question.** With a validator's cost sampled over several rounds, and saturated witnesses that still complain, do the attacks still hold the log at six rounds a second? Does the main job fail requests on other machines?

@@ -17,14 +17,21 @@ public final class ReceiptReplies {
             .setPath(reply.getReceipt().getPath()));
   }
 
-  /** Passes on one whole reply for each call that the untrusted {@code message} answers, up to a full batch. */
+  /**
+   * Passes on one whole reply for each call that the untrusted {@code message} answers, up to a
+   * full batch.
+   */
   public static void splitReplies(ManagerMessage message, Consumer<ManagerMessage> consumer) {
     if (message.getFurtherReceiptsCount() == 0) {
       consumer.accept(message);
       return;
     }
     consumer.accept(message.toBuilder().clearFurtherReceipts().build());
-    for (FurtherReceipt further : message.getFurtherReceiptsList().subList(0, Math.min(message.getFurtherReceiptsCount(), Limits.MAX_BATCH_REQUESTS - 1))) {
+    for (FurtherReceipt further :
+        message
+            .getFurtherReceiptsList()
+            .subList(
+                0, Math.min(message.getFurtherReceiptsCount(), Limits.MAX_BATCH_REQUESTS - 1))) {
       consumer.accept(
           ManagerMessage.newBuilder()
               .setCallId(further.getCallId())

@@ -132,7 +132,8 @@ final class ProposerSelector {
         : -1;
   }
 
-  void recordReceipt(Receipt receipt, int host, long sendMs, long nowMs) {
+  /** In a {@code saturated} group, a further proposer would only start another queue. */
+  void recordReceipt(Receipt receipt, int host, boolean saturated, long sendMs, long nowMs) {
     if (nowMs >= nextDecayMs) {
       nextDecayMs = nowMs + RECEIPT_HALF_LIFE_MS;
       receiptCountsByHost.replaceAll((_, count) -> count / 2);
@@ -146,7 +147,10 @@ final class ProposerSelector {
     if (entry.rate.recordReceipt(header.getHeight(), nowMs, receipt.getPath().getLeafCount())) {
       int neededCount =
           1 + (int) (entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER);
-      entry.proposerCount = Math.max(1, Math.min(neededCount, countUsefulProposers(entry)));
+      entry.proposerCount =
+          Math.max(
+              1,
+              Math.min(neededCount, saturated ? entry.proposerCount : countUsefulProposers(entry)));
     }
     if (!entry.rankedHosts.contains(host)) {
       entry.answeringLearner = host;

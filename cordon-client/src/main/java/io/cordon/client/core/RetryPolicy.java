@@ -168,7 +168,7 @@ final class RetryPolicy {
       }
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
-    proposers.recordReceipt(receipt, attempt.host, attempt.firstSendMs, nowMs);
+    proposers.recordReceipt(receipt, attempt.host, saturated, attempt.firstSendMs, nowMs);
   }
 
   /** Returns whether q hosts have rejected the request, and no learner need confirm that. */

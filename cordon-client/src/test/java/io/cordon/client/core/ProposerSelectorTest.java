@@ -14,6 +14,15 @@ class ProposerSelectorTest {
   private final ProposerSelector selector = new ProposerSelector(1, new HostHealth());
   private long height;
   private long timeMs;
+  private boolean saturated;
+
+  @Test
+  void aSaturatedGroupGetsNoFurtherProposer() {
+    assertThat(countProposers()).isEqualTo(1);
+    saturated = true;
+    recordBatches(72, 700, 8_000);
+    assertThat(countProposers()).isEqualTo(1);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {5, 72, 250})
@@ -50,7 +59,8 @@ class ProposerSelectorTest {
       Receipt.Builder receipt = Receipt.newBuilder();
       receipt.getHeaderBuilder().setHeight(++height);
       receipt.getPathBuilder().setLeafCount(batchSize);
-      selector.recordReceipt(receipt.build(), view.getMembers(0).getHost(), timeMs, timeMs);
+      selector.recordReceipt(
+          receipt.build(), view.getMembers(0).getHost(), saturated, timeMs, timeMs);
     }
   }
 }
