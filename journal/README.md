@@ -22,6 +22,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [Placement: a fixed ranking against random replacement](placement.md)
 - [Rotating the members of a copyset](copyset-rotation.md)
 - [One placement reconciler](reconciler.md)
+- [Mass replacement with learners](mass-replacement.md)
+- [Balancing by load](balancing.md)
 - [Block-signed checkpoint reports](block-signed-reports.md)
 - [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)
 - [State transfer and stalled batches](replica-transfer-and-stalls.md)
