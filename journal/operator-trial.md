@@ -85,6 +85,7 @@ Two times need work. After 9,000 enrolments each object's proof in a backup has 
 `bin/command-trial` now repeats these commands, and [the manual](../docs/cli.md#times) has its times. Eight pharmacies sent 10,560 and 12,800 requests through one gateway process, and none failed.
 The encrypted export, and a cluster restored from the encrypted backup and archive, had every write that was confirmed before them. The backup's size is [fixed](backup-and-restore.md#shared-proofs).
 The 109 s after a cancelled drain were not the command's, which takes 3 s. At ff38cb73 the host built its 300 copies one at a time, in 71 s.
+At 3c5e6204, after changes to placement, that took 9.9 s in one run, and none of 8,980 requests failed.
 
 ## A real systemd
 
