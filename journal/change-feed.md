@@ -62,6 +62,8 @@ Two costs were outside the protocol:
 
 [The manual](../docs/change-feed.md#cost) has the figures. With 16 objects the cost was within the noise. With 300, at `468d2924`, the median latency changed by +13%, -2% and +22%,
 the largest lags were 4.7, 1.5 and 2.1 s, and one run failed 11 requests. All objects had the same polling phase, so the reads came as a burst each second. Each now has its own phase.
+Whether that helps is not established. At `eeb79488`, the machine's host withheld 198 to 569 s of CPU time from all three runs with a consumer. They failed 9,556 to 102,974 requests, with lags of up to 12 s.
+Without a consumer, the one run that was disturbed as much failed 146,289, and the other two none.
 
 On hosts, with stored states and four approvals a batch, recording was 4.7% of a profile of execution, a third of it encoding and hashing the block. Three alternations on busy cores gave
 38.6, 31.4 and 35.7 µs a request with it, and 34.3, 32.7 and 31.4 µs without. A reference host executes about 1,000 requests a second, so that is under 0.5% of its core, and was left. The write to the file is not included.
@@ -74,8 +76,8 @@ and 15 kills of both consumers. All 29,640 changes matched the receipts, and the
 Its first run reported two approvals twice. The check was wrong: a `rebill` to a claim that is already approved repeats that approval, and writes its own reversal.
 It now identifies a write by the reversed claim too. That run's consumers were mostly killed before they had started, so most lifetimes now count from the first output.
 
-A run with `--undo-percent 5` reported 702 cancellations as repeated. That check was wrong too: it did not know `reinstate`. It now requires that the two alternate, and that each receipt
-agrees with the last of them. The same recorded run passes that, and fails if one such change is removed.
+A run with `--undo-percent 5`, at `468d2924`, had 702 findings, all from two errors of the check. For 32, it did not know `reinstate`. It now requires that cancellations and reinstatements alternate,
+and that each receipt agrees with the last of them. For 670, it compared the trace's `claim_pharmacy` with the request's `pharmacy` by name. The same recorded run passes the corrected check, and fails if a cancellation or reinstatement is removed.
 
 `ChainDownloadTest` found that the last 63 blocks of a backlog each took a call. A reviewer found that a block over 7 MiB could not be copied to a new holder.
 
