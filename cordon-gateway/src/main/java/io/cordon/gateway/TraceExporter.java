@@ -82,7 +82,8 @@ public final class TraceExporter implements AutoCloseable {
 
   /**
    * Configures OTLP over HTTP from the OTEL_* environment variables. It exports nothing unless they
-   * or {@code endpoint} name a collector.
+   * or {@code endpoint} name a collector. Name one to see the stages of slow requests; exporting 1%
+   * had no cost beyond the noise. See journal/request-tracing.md.
    */
   public static TraceExporter createExporter(@Nullable String endpoint) {
     Map<String, String> overrides =

@@ -13,7 +13,11 @@ final class WarmUpThread {
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpThread.class);
 
-  /** Set by jvm.options. Managers that share a machine would only take each other's cores. */
+  /**
+   * Cuts a standby's event loop delay during its first fault by about 40%. jvm.options sets it for
+   * a manager with its own machine. It is off otherwise, because managers that share a machine
+   * would only take each other's cores. See journal/jvm-options.md.
+   */
   private static final boolean ENABLED = Boolean.getBoolean("cordon.warm.up");
 
   private static final Duration DELAY = Duration.ofSeconds(10);

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The service of a jar, which runs in the {@link ServiceProcess}. It is thread-safe. */
 public final class RemoteService implements CachingService {
-  /** If this system property is true, the service process compiles no code. */
+  /**
+   * If this system property is true, the service process compiles no code, which reveals results
+   * that depend on the compiler. That is too slow for a manager, so only {@code service check} sets
+   * it. See journal/service-process.md.
+   */
   public static final String INTERPRETER_PROPERTY = "cordon.service.interpreted";
 
   private record Retention(Map<String, String> settings, OptionalLong retentionMs) {}
