@@ -99,6 +99,26 @@ Series E differs mostly in the method, and 8c0c9d1 was not measured that way. In
 the cluster often slows from 60,000 to under 40,000 requests/s late in a series, for either path. That cause is not located. The gateway and its HTTP callers also take
 processor time from a cluster on the same processors, which separate machines would not.
 
+## Before endorsements
+
+These runs of `cordon-testkit gateway-benchmark`, with 5 domains and 8 objects, predate 0.3.0. Each row is a new cluster on an otherwise idle virtual machine with 32 AMD EPYC processors, and has the means of the four pairs with 9,000 callers.
+The order is reversed in every second pair. For separate processors, `taskset` gave 20 to the cluster, and 12 to the gateway and the callers together.
+
+| processors | client, requests/s | gateway, requests/s | ratio | ratio until the last response | gateway's peak resident MiB |
+|---|---|---|---|---|---|
+| Separate | 56,400 | 46,800 | 83% | 83% | 856 |
+| Separate | 60,800 | 56,500 | 93% | 92% | 837 |
+| Separate | 61,300 | 56,700 | 93% | 92% | 832 |
+| Shared | 41,100 | 35,400 | 86% | 81% | 962 |
+| Shared | 57,400 | 51,700 | 90% | 92% | 869 |
+| Shared | 62,400 | 50,200 | 80% | 80% | 989 |
+
+No request failed. Single pairs range from 70% to 145%, because this cluster sometimes slows to about 40,000 requests/s with either path.
+With 2,048 callers, after the first pair, the ratio is 91% or more and the gateway adds at most 6.3 ms to the median.
+
+The gateway uses 134 to 179 µs of CPU a request, warm-up included. Collections of its 640 MiB heap pause it for 5 to 6% of the time, averaged over all eight runs.
+With 9,000 TLS connections it used at most 859 MiB. Responses to `get` have 1.7 to 2.7 KB.
+
 ## Receipts without the membership
 
 A record repeated the membership for each epoch, 34 KB at 400 hosts. Version 2 omits them and needs no new field, because its

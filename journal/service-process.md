@@ -36,6 +36,8 @@ A call is repeated, with its writes discarded, if the process ends or its heap i
 Every containment version runs there, so an upgraded cluster needs no operator change: constant hashes are one of the executions that earlier releases allowed.
 Those releases can have signed the other outcome at the limit, and hostile domains can keep such a header. So evidence near the limit is still rejected under versions 0 and 1.
 
+`service check` repeats its requests in a service process that only interprets, to find results that depend on the compiler.
+
 ## What remains
 
 | the service | effect |
