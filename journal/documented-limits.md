@@ -15,7 +15,7 @@ A domain that has lost state or has a wrong clock counts as faulty.
 | P4 depends on purgatory and transfer times that hostile domains control; pauses and floods get correct hosts sanctioned | Bugs, since the brief names these faults |
 | A service jar escapes its limits, or differs between hosts through a call that the manager can intercept | Bugs |
 
-The README's [known issues](../README.md#known-issues) say which cases of the last four are open. Everything below stays a limit.
+The [known issues](../docs/known-issues.md) say which cases of the last four are open. Everything below stays a limit.
 
 ## Disks and keys
 
