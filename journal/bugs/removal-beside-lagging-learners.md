@@ -25,5 +25,6 @@ The count of complete copies stays, because after an upgrade or a restore the se
 
 **Cost.** One change for each domain, and one empty batch for each idle object. An object that cannot settle blocks removals in a second domain. `prepare` and `submit` wait for the checkpoint, so scripts with consecutive changes keep working.
 
-**Test.** Both cases of `HolderRemovalTest.writesReadBackAfterAnAttemptToRemoveBothCurrentLearners` fail without the budget. `RemovalBudgetTest` has its edges.
+**Test.** `LaggingLearnerRemovalTest` failed without the budget. `RemovalBudgetTest` has its edges, consecutive changes included.
+Three forms of a simulation that removes the two learners in separate changes lost no write even without the budget. The reason is unknown.
 Two cases of `LearnerRemovalTest` and one of `HostRemovalTest` required that one change remove hosts of three to five domains. They now remove the same hosts in turn, and their refusals are unchanged. The last, and `EndorsementTest.endorsementsStartWhenAGroupShrinksToAQuorumOfF`, also allow the loss when they shrink a group below f + 2 copies.
