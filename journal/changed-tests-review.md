@@ -84,3 +84,23 @@ Most of the loss was in lines that had **not** changed: states moved to the page
 | All others | As strict: new signatures, or a disk limit in place of a memory limit |
 
 The reviewer's own edits (5c403fe4) were read by a second model, which wrote none of them, and each is stricter. The two cases with slow page syncs now run as expected failures, with their limits unchanged.
+
+## From 9db95b8d to 100727a6
+
+A model that wrote none of these changes read every edit and deletion of a test, a fixture, a checker or a scenario. It ran no mutations. **None is weaker without a matching change of the product.**
+
+| change | verdict |
+|---|---|
+| `ReservedVacanciesTest`'s expected failure has hostile ranks 10 and 11, not 9 and 10 | Justified: rank 9 was among the first seven eligible domains. The limit is unchanged, and the old placement is a new test. |
+| The scenario `one-survivor` has five copies, and no longer requires a view of one member | As strict. The sixth copy was a learner that survived too. It now asserts one surviving copy and 32 lost replicas. |
+| `LearnerRemovalTest` and `HostRemovalTest` remove the same hosts in turn; two tests shrink a group with `allow_loss` | As strict: every refusal is still asserted, and the product now refuses more |
+| `ReceiptSizeTest` allows 6,550 bytes, not 6,300; `EndorsementVerifierTest` expects a further endorsement | A documented change of the product: one endorsement of 249 bytes |
+| `FilePageStoreTest`: a missing manifest fails when the state is opened, not the store | As strict for a copy with a snapshot. The segments are now kept only until the next commit. |
+| The tests of [the service process](service-process.md#changed-tests) | As strict, with the same limits. They no longer bound what the manager itself allocates for a call. |
+| `bin/feed-trial` checks that cancellations and reinstatements alternate, not that a cancellation is unique | As strict: a repeated or missing cancellation is still a violation |
+| Two tests of spreading, now in `ProposerSelectorTest` | The same assertions, for a rate in place of a batch size. They allow 8 s to spread, where they allowed 1.4 s. |
+| `RepairModel` gives a former holder its state at once | It matches the reuse of a retired copy, and is optimistic if that copy is stale |
+| `CompromisedNode` splits merged receipts before its behaviors | Necessary, or forgers would miss them. No behavior sends a merged reply. |
+| `HeapReserveTest`, three cases of `CollectionTriggerTest`, the test of prefetching | Deleted with their code |
+| `CopyChecker`, `SimulatedStateDisk`, `RestartTest`, `StoredCopyTest`, `LearnerPlacementTest`, `CapturedGroupTest`, `RecordTargets`, the removed `@ExpectedFailure`s | Stricter. The previous section's three open rows are closed. |
+| `BlockLimitsTest`, the benchmarks and all others | New constants, names or signatures. The benchmarks' workloads changed, so their old figures are not comparable. |

@@ -126,3 +126,48 @@ Also only read: a busy host's one background chunk a second goes to whoever asks
 It still fails three seeds of three if `RequiredHolders` is lowered by two. The changed `ProofMemoryTest` is as strict as before; its second case now also fails if it sees no proof.
 
 Wrong guesses: the upgrade leaves 0.3.0's default capacity below f + 2 copies, and an eviction during an execution changes a result.
+
+## Real file systems, removals and balancing
+
+A third model, which wrote no product code, checked both tables of promises again, and these:
+
+| further promise | source | checked by |
+|---|---|---|
+| An accepted removal loses no write | `operator-changes.md` | Simulation: **not met** (find 13). Review of the fix's argument: agreed. |
+| A full disk or an interrupted import costs only time | `page-store.md` | Real disks: **not met** (find 14) |
+| A move keeps one member in each domain, and every write | `placement.md` | A power loss during a move; the last simulations below |
+| The end of a service process changes no result | `writing-a-service.md` | The prescription service as a jar, with 64 of those processes killed |
+
+Each host had its own ext4 file system, in memory. A power loss shut it down without a journal flush, so directory changes were lost too, and a full disk was really full.
+Every run had 16 domains, 4 to 8 objects, two gateways, and followers of the feed that were killed at random. All but the last shared four cores, which faults and bursts of 600 callers saturated, so the failed requests measure no availability.
+
+| build | prescriptions | particular faults and changes | receipts | 503 or 504 | changes in the feed | violations |
+|---|---|---|---|---|---|---|
+| 9db95b8d | 100,000 | f erased, a power loss, damaged pages, full disks | 6,378 | 2,735 | Not read | Find 14 |
+| 1ddaf6a9 | 100,000 | The same, and f domains down for 25 s | 3,949 | 1,745 | 2,495 | Find 11, since fixed |
+| 0.3.0, then ff38cb73 | 60,000 | Three power losses around the upgrade, f erased, a drain, a partition | 4,155 | 57 | 636 | 0 |
+| 468d2924 | 300,000 | Power losses during imports, damaged pages, full disks, sync errors, a resize | 7,159 | 2,938 | 5,559 | 0 |
+| ef419968 | 5,000 | A jar; three hostile domains, excluded and readmitted; a power loss | 3,642 | 1,434 | 1,676 | 0 |
+| 100727a6 | 100,000 | 20 hosts; f erased, power losses during imports and of all hosts, packet loss, damaged pages | 7,800 | 1,861 | 6,408 | 0 |
+| 100727a6 | 100,000 | 24 hosts on seven cores; a power loss during a move, f erased | 4,354 | 13 | 1,264 | 0 |
+
+In the first run, an error of the harness left the disks full, so nothing was read back. One paused manager also exited on SIGHUP, probably because the harness's shell ended.
+The index's first check expected the fill number of a reversed claim, which the index omits as an export does; with that corrected, the same record passed.
+
+| simulated schedule, with 8 to 17 domains | builds | seeds | failed |
+|---|---|---|---|
+| Outages of up to 65 s and more, during drains, removals, additions, resizes and client changes. Any hostile domains then erase their disks. | 9db95b8d to 468d2924 | 203 runs | 2 (find 15) |
+| The same, from the moment at which the balancer starts a move | 100727a6 | 90, one without a move | 0 |
+| The simulator's own scenarios with `--changefeed`, from seed 800,000 | 100727a6 | 150 | 0 |
+
+| | find | state |
+|---|---|---|
+| 13 | Operators [removed the only correct holders](bugs/removal-beside-lagging-learners.md) of writes with receipts. The first check had read this, and not reproduced it. | Fixed |
+| 14 | A manager crashed when its disk filled during the last chunks of an import | Fixed |
+| 15 | While its group lacked a quorum, a candidate whose reads failed kept about three states a second. Find 12 had the same trigger. | Fixed |
+| 16 | With constant identity hashes, a jar's request of 0.3.0 can replay as a rejection. It was found by reading, and another model reproduced it. | **Open** |
+
+Only 12 of the scripts for the bugs of 0.2.0 ran to a verdict or a timeout. Five passed, two of them in a second run after a timeout. Five more exceeded the tester's 200 s on saturated cores.
+Two could not set up their fault, a spare and a reused copy, and the cause was not investigated. Data of 0.1.0 and 0.2.0, PostgreSQL and the content of an archive's restore were not checked.
+
+Wrong guess: the first test versions of find 13 passed. Their hostile members still served transfers, and the test failed once they served none.
