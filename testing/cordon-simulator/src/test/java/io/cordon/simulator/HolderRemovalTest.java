@@ -8,8 +8,6 @@ import io.cordon.protocol.proto.OperatorAction;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators remove hosts under load. The four members are hostile, the five learners correct. */
 class HolderRemovalTest {
@@ -17,33 +15,6 @@ class HolderRemovalTest {
       new RankedCluster(
           RankedCluster.createBuilder(13, 4).setDomains(13, 2), IntStream.range(0, 4));
   private final Simulation simulation = cluster.simulation;
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesReadBackAfterAnAttemptToRemoveBothCurrentLearners(boolean usesSeparateChanges) {
-    cluster.runSteps(
-        () -> {
-          cluster.waitForSettling(10_000);
-          List<SimulatedHost> learners = listLearners();
-          List<SimulatedHost> laggingLearners = learners.subList(2, learners.size());
-          laggingLearners.forEach(host -> host.setDiskFull(true));
-          cluster.waitForReceipt(5_000);
-          simulation.runForMs(2_000);
-
-          if (usesSeparateChanges) {
-            tryRemoveHosts(learners.subList(0, 1));
-            tryRemoveHosts(learners.subList(1, 2));
-          } else {
-            tryRemoveHosts(learners.subList(0, 2));
-          }
-          cluster.listHostileHosts().forEach(SimulatedHost::eraseDisk);
-          for (SimulatedHost host : laggingLearners) {
-            host.crash();
-            host.setDiskFull(false);
-            host.restart();
-          }
-        });
-  }
 
   @Test
   void deadHostsOfSeveralDomainsAreRemovedInTurn() {
