@@ -11,7 +11,7 @@ const MAX_EVIDENCE_BYTES = 16 * 2 ** 20 - 4096;
 
 /** Each returns the accused host. */
 const EVIDENCE_VERIFIERS = {
-  twin_blocks: verifyTwinBlocks,
+  twin_blocks: verifyConflictingBlocks,
   conflicting_headers: verifyConflict,
   order_contradiction: verifyContradiction,
   wrong_execution: verifyWrongExecution,
@@ -76,13 +76,13 @@ export function verifyExclusion(chain, { domain, evidence }) {
  * @param {EpochChain} chain
  * @param {Evidence} evidence
  */
-function verifyTwinBlocks(chain, { twin_blocks: { first, second } }) {
+function verifyConflictingBlocks(chain, { twin_blocks: { first, second } }) {
   const slotFields = /** @type {const} */ (["epoch", "round", "domain", "boot_id"]);
   checkRule(
     "T1",
     slotFields.every((name) => first.header[name] === second.header[name]) &&
       !first.header.content_digest.equals(second.header.content_digest),
-    "the blocks are not twins",
+    "the blocks do not conflict",
   );
   verifyBlockSignature(chain, first);
   verifyBlockSignature(chain, second);

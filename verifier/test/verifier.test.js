@@ -101,7 +101,7 @@ test("the command accepts an unendorsed receipt only with --allow-unendorsed", (
 });
 
 test("a record with any one byte changed is rejected", () => {
-  for (const name of ["receipt in epoch 0", "endorsed receipt", "twin blocks"]) {
+  for (const name of ["receipt in epoch 0", "endorsed receipt", "conflicting blocks"]) {
     const file = Buffer.from(
       [...generated.vectors, ...ownEpochs.vectors].find((vector) => vector.name === name)?.record ??
         "",

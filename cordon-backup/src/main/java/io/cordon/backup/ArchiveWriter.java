@@ -180,9 +180,9 @@ public final class ArchiveWriter {
     VerifiedState state = client.fetchStatus(timeoutMs);
     if (provenState != null
         && state.getRoster().getEpoch() <= provenState.getRoster().getEpoch()
-        && state.getStanding().getOperatorSequence()
-            <= provenState.getStanding().getOperatorSequence()
-        && !state.getStanding().getExclusionAlarm()) {
+        && state.getGlobalState().getOperatorSequence()
+            <= provenState.getGlobalState().getOperatorSequence()
+        && !state.getGlobalState().getExclusionAlarm()) {
       return provenState;
     }
     BackupHosts hosts = new ConnectedHosts(client, key, state);

@@ -36,7 +36,7 @@ public record ObjectRestorer(
   public OperatorChange buildChange(List<Integer> objects, Consumer<ObjectBackup> objectListener)
       throws IOException {
     OperatorChange.Builder change =
-        OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
+        OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
     for (int object : objects) {
       checkObjectIsLost(object);
     }

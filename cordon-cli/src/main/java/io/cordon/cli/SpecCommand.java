@@ -100,7 +100,7 @@ final class SpecCommand {
       try (CordonClient client = genesis.connectClient()) {
         History history = client.fetchHistory(TIMEOUT_MS);
         VerifiedState state = history.state();
-        if (state.getStanding().getExclusionAlarm()) {
+        if (state.getGlobalState().getExclusionAlarm()) {
           throw new IOException(
               "the exclusion of a domain is pending, and only a backup names that domain; use --backup");
         }
@@ -108,9 +108,9 @@ final class SpecCommand {
         return new CertifiedSpec(
             initial,
             state.getRoster(),
-            state.getStanding().getOperators(),
+            state.getGlobalState().getOperators(),
             /* formerOperatorKeys= */ List.of(),
-            state.getStanding().getService(),
+            state.getGlobalState().getService(),
             CertifiedSpec.computeReplicaCounts(initial, history.records()),
             List.of());
       }

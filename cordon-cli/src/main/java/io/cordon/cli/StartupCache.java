@@ -85,7 +85,7 @@ record StartupCache(Path directory) {
         client
             .getCluster()
             .getClusterId()
-            .concat(Digests.encodeLong(state.getStanding().getOperatorSequence()));
+            .concat(Digests.encodeLong(state.getGlobalState().getOperatorSequence()));
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     ByteString clientId =
         getValue(

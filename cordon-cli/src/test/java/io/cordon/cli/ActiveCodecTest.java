@@ -15,9 +15,9 @@ import io.cordon.operations.request.ActiveCodec;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ServiceVersion;
-import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -70,8 +70,8 @@ class ActiveCodecTest {
   void aProcessWithoutJarsStopsEncodingAfterAnUpgrade(@TempDir Path directory) throws IOException {
     TestCluster cluster = TestCluster.newBuilder().build();
     ScriptedAuthority authority = new ScriptedAuthority(cluster);
-    authority.setStanding(
-        Standing.newBuilder().setService(cluster.getGenesis().getService()).build());
+    authority.setGlobalState(
+        GlobalState.newBuilder().setService(cluster.getGenesis().getService()).build());
     reply = authority.certifyState(logTimeMs);
     ActiveCodec codec = createCodec(cluster, new ServiceCatalog(null));
     assertThat(codec.getCodecs()).hasSize(1);
@@ -191,9 +191,9 @@ class ActiveCodecTest {
   }
 
   private void activateJar(ScriptedAuthority authority, ServiceJar jar) {
-    Standing.Builder standing = Standing.newBuilder();
-    standing.getServiceBuilder().setName("counter").setJarDigest(jar.getDigest());
-    authority.setStanding(standing.build());
+    GlobalState.Builder globalState = GlobalState.newBuilder();
+    globalState.getServiceBuilder().setName("counter").setJarDigest(jar.getDigest());
+    authority.setGlobalState(globalState.build());
     reply = authority.certifyState(logTimeMs);
   }
 

@@ -118,7 +118,7 @@ class LocalClusterIT {
     manager.onExit().join();
     try (CordonClient client =
         CordonClient.connect(directory.resolve("genesis.json"), ClientOptions.DEFAULTS)) {
-      while (client.fetchStatus(10_000).getStanding().getPurgatoryCount() == 0) {
+      while (client.fetchStatus(10_000).getGlobalState().getPurgatoryCount() == 0) {
         Thread.sleep(200);
       }
       client.waitUntilServing(60_000);

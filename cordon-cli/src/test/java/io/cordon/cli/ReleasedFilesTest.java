@@ -238,7 +238,7 @@ class ReleasedFilesTest {
     assertThat(restored.getMembership().getHostsList())
         .isEqualTo(original.getMembership().getHostsList().subList(0, 4));
     assertThat(restored.getOperators())
-        .isEqualTo(readCertifiedState().getStanding().getOperators());
+        .isEqualTo(readCertifiedState().getGlobalState().getOperators());
     assertThat(restored.getClients(PHARMACY_ID)).isEqualTo(original.getClients(PHARMACY_ID));
     assertThat(restored.getClients(3).getRevoked()).isTrue();
     assertThat(restored.getClientsList().getLast().getName()).isEqualTo("new-branch");
@@ -253,7 +253,7 @@ class ReleasedFilesTest {
                 formatKey(original.getMembership().getHosts(3).getPublicKey()),
                 formatKey(original.getMembership().getHosts(4).getPublicKey()))
             .replace(
-                formatKey(readCertifiedState().getStanding().getOperators().getPublicKeys(1)),
+                formatKey(readCertifiedState().getGlobalState().getOperators().getPublicKeys(1)),
                 formatKey(original.getOperators().getPublicKeys(1)));
     assertThat(restoreCluster(outdated, "new").assertExitCode(2).error())
         .contains("host d03-h00, operator 1", "cordon spec export");
@@ -272,7 +272,7 @@ class ReleasedFilesTest {
     String spec =
         exportSpec()
             .replace(
-                formatKey(readCertifiedState().getStanding().getOperators().getPublicKeys(0)),
+                formatKey(readCertifiedState().getGlobalState().getOperators().getPublicKeys(0)),
                 newKey);
     restoreCluster(spec, "new").assertExitCode(2);
     runCommand(

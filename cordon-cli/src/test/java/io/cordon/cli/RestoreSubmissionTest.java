@@ -11,11 +11,11 @@ import io.cordon.operations.change.RunningCopyChecks;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.RestoreObject;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,7 @@ class RestoreSubmissionTest {
         new ChangeContext(
             Limits.DEFAULT_PARAMETERS,
             roster,
-            Standing.getDefaultInstance(),
+            GlobalState.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(
                 new ObjectStatus(

@@ -6,6 +6,7 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
@@ -14,7 +15,6 @@ import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.RefusalReason;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateQuery;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -119,10 +119,10 @@ final class ClusterQueries {
     return newestDetailedState;
   }
 
-  /** Returns the standing of the newest detailed state, or the default before the first. */
-  Standing getKnownStanding() {
+  /** Returns the global state of the newest detailed state, or the default before the first. */
+  GlobalState getKnownGlobalState() {
     VerifiedState state = newestDetailedState;
-    return state == null ? Standing.getDefaultInstance() : state.getStanding();
+    return state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
   }
 
   Roster getRoster() {

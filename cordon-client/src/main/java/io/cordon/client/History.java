@@ -64,7 +64,7 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
     }
     try {
       ChangeLedgers.checkChange(
-          ledger, change, state.getStanding().getOperatorSequence(), state.getLogTimeMs());
+          ledger, change, state.getGlobalState().getOperatorSequence(), state.getLogTimeMs());
     } catch (InvalidMessageException e) {
       throw new IOException(e.getMessage() + "; prepare and sign this one again", e);
     }

@@ -30,7 +30,7 @@ final class OperatorChangeSubmitter {
       History history;
       try {
         history =
-            queries.fetchState(deadline).getStanding().getOperatorSequence() > checkedSequence
+            queries.fetchState(deadline).getGlobalState().getOperatorSequence() > checkedSequence
                 ? queries.fetchOperatorChanges(deadline)
                 : null;
       } catch (InterruptedIOException e) {
@@ -47,7 +47,7 @@ final class OperatorChangeSubmitter {
           return record.get().getOperatorChange();
         }
         history.checkSequence(change.getChange());
-        checkedSequence = history.state().getStanding().getOperatorSequence();
+        checkedSequence = history.state().getGlobalState().getOperatorSequence();
       }
 
       int domainCount = queries.getRoster().getMaxFaulty() + 1;

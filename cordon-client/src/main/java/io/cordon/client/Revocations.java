@@ -136,7 +136,7 @@ final class Revocations {
 
   /** Downloads the history if a known state has further operator changes. */
   synchronized void downloadChanges() throws IOException {
-    long operatorSequence = queries.getKnownStanding().getOperatorSequence();
+    long operatorSequence = queries.getKnownGlobalState().getOperatorSequence();
     Changes known = changes;
     if (operatorSequence > (known == null ? 0 : known.operatorSequence())) {
       adoptHistory(queries.fetchOperatorChanges(new Deadline(HISTORY_TIMEOUT_MS)));
@@ -152,7 +152,7 @@ final class Revocations {
           .forEach(
               client -> clients.put(client.getId(), new KeyChange(client, record.getSequence())));
     }
-    changes = new Changes(clients, history.state().getStanding().getOperatorSequence());
+    changes = new Changes(clients, history.state().getGlobalState().getOperatorSequence());
     idsByPublicKey = indexKeys(history.listKeyHolders(cluster.getGenesis()));
   }
 

@@ -12,11 +12,11 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.EpochDelta;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReceiptRecord;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
@@ -111,8 +111,8 @@ public final class VerifiedState {
     if (detailed) {
       ByteString headsRoot = MessageDigests.buildHeadsTree(reply.getHeadsList()).getRoot();
       checkDigest("heads", headsRoot, summary.getHeadsRoot());
-      ByteString standingDigest = MessageDigests.hashStanding(reply.getStanding());
-      checkDigest("standing", standingDigest, summary.getStandingDigest());
+      ByteString globalStateDigest = MessageDigests.hashGlobalState(reply.getGlobalState());
+      checkDigest("global state", globalStateDigest, summary.getGlobalStateDigest());
     }
     CertifiedState details = detailed ? reply : null;
     if (reusable != null && reusable.views.getRoot().equals(summary.getViewsRoot())) {
@@ -217,9 +217,9 @@ public final class VerifiedState {
     return details != null;
   }
 
-  /** Only a state from a detailed query has a standing. */
-  public Standing getStanding() {
-    return getDetails().getStanding();
+  /** Only a state from a detailed query has a global state. */
+  public GlobalState getGlobalState() {
+    return getDetails().getGlobalState();
   }
 
   /** Only a state from a detailed query has order heads. */

@@ -125,8 +125,9 @@ class VerificationTest {
     assertThatThrownBy(() -> verifyState(unattested.build()))
         .hasMessageContaining("3 valid attestations, expected 4");
     CertifiedState.Builder withDownHost = state.toBuilder();
-    withDownHost.getStandingBuilder().addDownHosts(1);
-    assertThatThrownBy(() -> verifyState(withDownHost.build())).hasMessageContaining("standing");
+    withDownHost.getGlobalStateBuilder().addDownHosts(1);
+    assertThatThrownBy(() -> verifyState(withDownHost.build()))
+        .hasMessageContaining("global state");
   }
 
   @Test

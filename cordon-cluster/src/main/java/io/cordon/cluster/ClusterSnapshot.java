@@ -1,9 +1,9 @@
 package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 
@@ -13,4 +13,4 @@ public record ClusterSnapshot(
     StateSummary summary,
     List<ObjectViews> views,
     List<OrderHead> heads,
-    Standing standing) {}
+    GlobalState globalState) {}

@@ -53,6 +53,7 @@ import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.ClientNames;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
@@ -63,7 +64,6 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedOperatorChange;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -220,7 +220,7 @@ public final class ClusterStateMachine {
         setTimes(ClusterUpdate.newBuilder())
             .setFull(true)
             .setMembership(state.roster.getMembership())
-            .setStanding(state.buildStanding());
+            .setGlobalState(state.buildGlobalState());
     for (GroupState group : state.groups) {
       GroupUpdate.Builder groupUpdate =
           GroupUpdate.newBuilder()
@@ -338,7 +338,7 @@ public final class ClusterStateMachine {
     ByteString encodedState = state.toRecord().toByteString();
     List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
     List<OrderHead> heads = state.groups.stream().map(group -> group.chain.getHead()).toList();
-    Standing standing = state.buildCertifiedStanding();
+    GlobalState globalState = state.buildCertifiedGlobalState();
     ClientNames clientNames =
         EnrolledClients.listNames(
             state.cluster.getGenesis(), state.configs.getCurrent().getClientOverridesList());
@@ -354,13 +354,13 @@ public final class ClusterStateMachine {
             .setMembershipDigest(state.roster.getDigest())
             .setViewsRoot(MessageDigests.buildViewsTree(views).getRoot())
             .setHeadsRoot(MessageDigests.buildHeadsTree(heads).getRoot())
-            .setStandingDigest(MessageDigests.hashStanding(standing))
+            .setGlobalStateDigest(MessageDigests.hashGlobalState(globalState))
             .setHistoryLength(state.progress.getHistoryLength())
             .setHistoryDigest(state.progress.getHistoryDigest())
             .setRequiresEndorsements(requiresEndorsements)
             .setClientNamesDigest(EnrolledClients.hashNames(clientNames))
             .build();
-    return new ClusterSnapshot(encodedState, summary, views, heads, standing);
+    return new ClusterSnapshot(encodedState, summary, views, heads, globalState);
   }
 
   private void applyBlock(int blockIndex, DomainBlock block) {
@@ -452,8 +452,8 @@ public final class ClusterStateMachine {
   private CommitEffects finishCommit(CommitChanges changes) {
     ProgressRecord.Builder progress = state.progress;
     ClusterUpdate.Builder update = setTimes(changes.update);
-    if (changes.standingChanged) {
-      update.setStanding(state.buildStanding());
+    if (changes.globalStateChanged) {
+      update.setGlobalState(state.buildGlobalState());
     }
     changes.addGroupUpdates(state.groups, state.roster);
     long snapshotAgeMs = progress.getLogTimeMs() - progress.getLastSnapshotLogTimeMs();

@@ -79,7 +79,8 @@ public final class FaultWarmUp {
       for (int domain : clusterState.getRoster().getActiveDomains()) {
         if (!silentDomains.get(domain)) {
           ByteString payload = payloads.get(domain).build().toByteString();
-          blocks.add(new DomainBlock(domain, commitIndex, logTimeMs, /* twin= */ false, payload));
+          blocks.add(
+              new DomainBlock(domain, commitIndex, logTimeMs, /* equivocation= */ false, payload));
         }
       }
       CommitEffects effects = machine.applyCommit(commitIndex, logTimeMs, blocks);

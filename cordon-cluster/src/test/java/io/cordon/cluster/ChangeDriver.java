@@ -53,7 +53,7 @@ record ChangeDriver(LogDriver driver) {
   }
 
   SignedOperatorChange signChange(List<Integer> operators, OperatorChange.Builder change) {
-    change.setSequence(driver.clusterState.getStanding().getOperatorSequence());
+    change.setSequence(driver.clusterState.getGlobalState().getOperatorSequence());
     ByteString digest = MessageDigests.hashOperatorChange(change.build());
 
     SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);

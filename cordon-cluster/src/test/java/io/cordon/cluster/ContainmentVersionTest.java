@@ -14,7 +14,7 @@ class ContainmentVersionTest {
   @CsvSource({"2, 0", "3, 1"})
   void onlyProtocolVersion3ActivatesAContainmentVersion(int protocolVersion, int expected) {
     LogDriver driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(protocolVersion));
-    ServiceVersion service = driver.clusterState.getStanding().getService();
+    ServiceVersion service = driver.clusterState.getGlobalState().getService();
     OperatorChange.Builder change = OperatorChange.newBuilder();
     change.addActionsBuilder().setSetService(service.toBuilder().setContainmentVersion(1));
     ChangeDriver changes = new ChangeDriver(driver);

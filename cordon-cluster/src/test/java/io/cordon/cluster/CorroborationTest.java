@@ -57,7 +57,7 @@ class CorroborationTest {
     removeDomain(6);
     List.of(4, 3).forEach(domain -> commitCorroborations(correctDomains, domain));
     assertThat(driver.clusterState.getRoster().getActiveDomains()).containsExactly(0, 1, 2, 3);
-    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isTrue();
+    assertThat(driver.clusterState.getGlobalState().getExclusionAlarm()).isTrue();
   }
 
   @Test

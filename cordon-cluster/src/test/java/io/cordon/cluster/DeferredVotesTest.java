@@ -62,7 +62,7 @@ class DeferredVotesTest {
             voter.getDomain(),
             driver.clusterState.getCommitIndex(),
             driver.logTimeMs + driver.commitIntervalMs + leadMs,
-            /* twin= */ false,
+            /* equivocation= */ false,
             payload.toByteString()));
   }
 

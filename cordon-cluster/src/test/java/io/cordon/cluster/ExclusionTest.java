@@ -50,11 +50,11 @@ class ExclusionTest {
   void exclusionsStopWithAnAlarmAtFOfTheConfiguredDomains() {
     members.forEach(member -> driver.addCorroborations(outsiders, member.getHost()));
     driver.applyCommit();
-    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isFalse();
+    assertThat(driver.clusterState.getGlobalState().getExclusionAlarm()).isFalse();
     driver.addCorroborations(outsiders, outsiders.getFirst());
     driver.runFor(1_000);
     assertThat(driver.clusterState.getRoster().getActiveDomains()).isEqualTo(outsiders);
-    assertThat(driver.clusterState.getStanding().getExclusionAlarm()).isTrue();
+    assertThat(driver.clusterState.getGlobalState().getExclusionAlarm()).isTrue();
   }
 
   @Test

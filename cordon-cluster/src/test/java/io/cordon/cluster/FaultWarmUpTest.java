@@ -27,7 +27,7 @@ class FaultWarmUpTest {
             .build()
             .getGenesis();
     LocalClusterState clusterState = FaultWarmUp.simulateFaults(genesis);
-    assertThat(clusterState.getStanding().getPurgatoryList()).hasSize(purgatoryCount);
+    assertThat(clusterState.getGlobalState().getPurgatoryList()).hasSize(purgatoryCount);
     assertThat(clusterState.getRoster().getEpoch()).isEqualTo(epoch);
     assertThat(
             IntStream.range(0, objectCount)

@@ -79,7 +79,7 @@ class GoldenReplayTest {
             Cause.CAUSE_HOST_SILENT,
             Cause.CAUSE_DOMAIN_SILENT,
             Cause.CAUSE_EXCLUDED);
-    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(version);
+    assertThat(driver.clusterState.getGlobalState().getProtocolVersion()).isEqualTo(version);
     Path file = Path.of("src/test/resources/replay-protocol-" + version + ".txt");
     if (Boolean.getBoolean("golden.update")) {
       Files.writeString(file, Digests.formatHex(outputDigest) + "\n");

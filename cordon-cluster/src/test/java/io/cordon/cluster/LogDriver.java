@@ -196,7 +196,7 @@ public final class LogDriver {
   }
 
   List<Integer> getPurgatoryHosts() {
-    return clusterState.getStanding().getPurgatoryList().stream()
+    return clusterState.getGlobalState().getPurgatoryList().stream()
         .map(PurgatoryEntry::getHost)
         .toList();
   }
@@ -235,7 +235,7 @@ public final class LogDriver {
       getPayload(voter.getDomain()).addVotes(createVote(batch, voter));
     }
     View view = clusterState.getGroup(batch.getObject()).getView();
-    boolean hasLearners = ProtocolFeature.LEARNERS.isEnabled(clusterState.getStanding());
+    boolean hasLearners = ProtocolFeature.LEARNERS.isEnabled(clusterState.getGlobalState());
     if (submitsEndorsements
         && Endorsements.isRequired(clusterState, view)
         && (hasLearners || voters.size() < view.getReplicaCount())) {
@@ -472,7 +472,7 @@ public final class LogDriver {
       if (sendsJoin && logTimeMs >= placedMs + transferMs) {
         payload.addJoins(createJoin(object, candidate));
       } else if ((sendsJoin || progressFilter.test(candidate))
-          && ProtocolFeature.CANDIDATE_PROGRESS.isEnabled(clusterState.getStanding())
+          && ProtocolFeature.CANDIDATE_PROGRESS.isEnabled(clusterState.getGlobalState())
           && (logTimeMs - placedMs) % PROGRESS_INTERVAL_MS < commitIntervalMs) {
         payload.addJoinsBuilder().setReplicaId(candidate.getReplicaId());
       }

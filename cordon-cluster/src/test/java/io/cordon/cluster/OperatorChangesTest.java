@@ -94,7 +94,7 @@ class OperatorChangesTest {
     assertThat(applyChange(revokeClient, OperatorAction.newBuilder().setRemoveHost("nowhere")))
         .isEqualTo("action 2: host nowhere does not exist");
     assertThat(driver.clusterState.getClients().findActiveClient(1)).isNotNull();
-    assertThat(driver.clusterState.getStanding().getOperatorSequence()).isEqualTo(1);
+    assertThat(driver.clusterState.getGlobalState().getOperatorSequence()).isEqualTo(1);
   }
 
   @Test
@@ -193,7 +193,7 @@ class OperatorChangesTest {
           .endsWith("expected the next one, 3");
     }
     assertThat(applyChange(OperatorAction.newBuilder().setSetProtocolVersion(3))).isEmpty();
-    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(3);
+    assertThat(driver.clusterState.getGlobalState().getProtocolVersion()).isEqualTo(3);
   }
 
   @Test
@@ -364,18 +364,22 @@ class OperatorChangesTest {
   }
 
   /** Returns the recorded error. */
-  /** The record verifier rejects twin blocks of a removed host, so they must exclude no domain. */
+  /**
+   * The record verifier rejects conflicting blocks of a removed host, so they must exclude no
+   * domain.
+   */
   @ParameterizedTest
   @CsvSource({"true, 0", "true, 3", "false, 3"})
-  void twinBlocksExcludeADomainOnlyWhileBothSignersAreActive(
+  void conflictingBlocksExcludeADomainOnlyWhileBothSignersAreActive(
       boolean removesSigner, int earlyCount) {
     driver = LogDriver.startGroup(10, 7, 4);
     int secondHost = 6;
-    IntStream.rangeClosed(1, earlyCount).forEach(domain -> corroborateTwins(domain, secondHost));
+    IntStream.rangeClosed(1, earlyCount)
+        .forEach(domain -> corroborateEquivocation(domain, secondHost));
     driver.applyCommit();
     String name = driver.clusterState.getRoster().getHost(removesSigner ? secondHost : 5).getName();
     assertThat(applyChange(OperatorAction.newBuilder().setRemoveHost(name))).isEmpty();
-    IntStream.rangeClosed(1, 4).forEach(domain -> corroborateTwins(domain, secondHost));
+    IntStream.rangeClosed(1, 4).forEach(domain -> corroborateEquivocation(domain, secondHost));
     driver.runFor(1_000);
     assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isEqualTo(removesSigner);
     // Stale corroborations do not count toward other evidence, or block it.
@@ -387,7 +391,7 @@ class OperatorChangesTest {
     assertThat(driver.clusterState.getRoster().isActiveDomain(0)).isFalse();
   }
 
-  private void corroborateTwins(int domain, int secondHost) {
+  private void corroborateEquivocation(int domain, int secondHost) {
     driver
         .getPayload(domain)
         .addCorroborationsBuilder()

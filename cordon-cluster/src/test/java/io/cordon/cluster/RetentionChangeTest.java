@@ -37,7 +37,7 @@ class RetentionChangeTest {
     driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(2));
     ChangeDriver changes = new ChangeDriver(driver);
     changes.submitChange(changes.signChange(List.of(0, 1), createChange(100)));
-    assertThat(driver.clusterState.getStanding().getOperatorSequence()).isZero();
+    assertThat(driver.clusterState.getGlobalState().getOperatorSequence()).isZero();
   }
 
   private ExecutionConfig getConfig() {

@@ -99,7 +99,7 @@ class SuspicionTest {
   }
 
   @Test
-  void aTwinBlockPutsItsDomainInPurgatory() {
+  void anEquivocationPutsItsDomainInPurgatory() {
     driver.extraBlocks.add(new DomainBlock(domain, 1, 0, true, ByteString.EMPTY));
     driver.applyCommit();
     assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_TWIN_BLOCKS);
@@ -199,15 +199,16 @@ class SuspicionTest {
     }
     requestDrain(6, true, false);
     driver.runFor(5_000);
-    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(0, 1, 6);
+    assertThat(driver.clusterState.getGlobalState().getDrainingHostsList())
+        .containsExactly(0, 1, 6);
     requestDrain(0, false, true);
     requestDrain(3, true, true);
     driver.applyCommit();
-    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(1, 6);
+    assertThat(driver.clusterState.getGlobalState().getDrainingHostsList()).containsExactly(1, 6);
     requestDrain(1, false, true);
     requestDrain(3, true, true);
     driver.applyCommit();
-    assertThat(driver.clusterState.getStanding().getDrainingHostsList()).containsExactly(3, 6);
+    assertThat(driver.clusterState.getGlobalState().getDrainingHostsList()).containsExactly(3, 6);
   }
 
   private void requestDrain(int host, boolean draining, boolean byOperator) {

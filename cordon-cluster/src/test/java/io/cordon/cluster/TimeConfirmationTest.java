@@ -53,7 +53,7 @@ class TimeConfirmationTest {
     List.of(3, 4).forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
     driver.runFor(5_000);
 
-    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isFalse();
+    assertThat(driver.clusterState.getGlobalState().getTimeUnconfirmed()).isFalse();
   }
 
   @Test
@@ -65,13 +65,13 @@ class TimeConfirmationTest {
     driver.silentDomains.add(2);
     driver.runFor(30_000);
 
-    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isTrue();
+    assertThat(driver.clusterState.getGlobalState().getTimeUnconfirmed()).isTrue();
   }
 
   private void assertThreeCorrectReportsCount() {
     List.of(2, 3, 4).forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
     driver.applyCommit();
-    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isTrue();
+    assertThat(driver.clusterState.getGlobalState().getTimeUnconfirmed()).isTrue();
   }
 
   private void assertHostileReportsHaveNoEffect() {
@@ -81,7 +81,7 @@ class TimeConfirmationTest {
       driver.getPayload(0).addClockAheadReports(step % 2 == 0);
       driver.getPayload(1).addClockAheadReports(step % 2 == 0);
       driver.orderBatch(0);
-      unconfirmedCount += driver.clusterState.getStanding().getTimeUnconfirmed() ? 1 : 0;
+      unconfirmedCount += driver.clusterState.getGlobalState().getTimeUnconfirmed() ? 1 : 0;
     }
 
     assertThat(unconfirmedCount).as("commits with unconfirmed time").isZero();

@@ -42,7 +42,7 @@ class VersionActivationTest {
   @Test
   void moreThanFAnnouncementsActivateTheVersionAndRenumberTheViews() {
     applyAnnouncements(NEW_VERSION, 0, 1, 2);
-    assertThat(driver.clusterState.getStanding().getProtocolVersion()).isEqualTo(NEW_VERSION);
+    assertThat(driver.clusterState.getGlobalState().getProtocolVersion()).isEqualTo(NEW_VERSION);
     driver.runFor(300);
     assertThat(driver.machine.getRestartTimeMs()).isEqualTo(driver.logTimeMs);
   }
@@ -88,7 +88,7 @@ class VersionActivationTest {
       driver.getPayload(domain).addClockAheadReports(true);
     }
     applyAnnouncements(NEW_VERSION, 0, 1, 2);
-    assertThat(driver.clusterState.getStanding().getTimeUnconfirmed()).isTrue();
+    assertThat(driver.clusterState.getGlobalState().getTimeUnconfirmed()).isTrue();
   }
 
   private LogDriver createDriver() {

@@ -21,15 +21,15 @@ public record Commit(long index, long logTimeMs, boolean startsTimeline, List<Bl
    * A committed block.
    *
    * @param timestampMs the author's clock, which is untrusted
-   * @param twin whether another block of this domain and round was committed earlier; the payload
-   *     is then empty
+   * @param equivocation whether another block of this domain and round was committed earlier; the
+   *     payload is then empty
    * @param content the bytes that the signed header covers, which include the payload
    */
   public record Block(
       int domain,
       long round,
       long timestampMs,
-      boolean twin,
+      boolean equivocation,
       ByteString payload,
       SignedBlockHeader signedHeader,
       ByteString content) {

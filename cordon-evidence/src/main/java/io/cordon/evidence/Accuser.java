@@ -210,7 +210,7 @@ final class Accuser {
   /** Skips hosts that the log shows as down, unless all are. */
   private int selectHost(Target target, List<Integer> hosts) {
     if (!target.hasAnswered || target.offerCount == MAX_OFFERS_PER_HOST) {
-      List<Integer> downHosts = context.clusterState().getStanding().getDownHostsList();
+      List<Integer> downHosts = context.clusterState().getGlobalState().getDownHostsList();
       boolean isAnyHostUp = !downHosts.containsAll(hosts);
       do {
         target.rank = (target.rank + 1) % hosts.size();

@@ -9,9 +9,9 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.Standing;
 import java.util.List;
 
 /**
@@ -25,7 +25,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
   static ClaimCheck checkClaim(
       EvidenceVerifier verifier,
       EpochChain chain,
-      Standing standing,
+      GlobalState globalState,
       List<Group> groups,
       ClaimedEvidence delivery) {
     Corroboration claim = delivery.getClaim();
@@ -41,7 +41,8 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
         throw new InvalidMessageException("evidence has no expected_header_digest");
       }
       Corroboration.Builder expected = EvidenceVerifier.createClaim(evidence, chain.getRoster());
-      if (expected.hasOrderView() && Views.mayPrecedeRollback(standing, expected.getOrderView())) {
+      if (expected.hasOrderView()
+          && Views.mayPrecedeRollback(globalState, expected.getOrderView())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
       if (evidence.hasOrderContradiction()

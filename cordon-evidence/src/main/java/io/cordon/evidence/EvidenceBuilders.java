@@ -20,7 +20,7 @@ import java.util.List;
 public final class EvidenceBuilders {
   private EvidenceBuilders() {}
 
-  public static Evidence buildTwinBlocks(SignedBlockHeader first, SignedBlockHeader second) {
+  public static Evidence buildConflictingBlocks(SignedBlockHeader first, SignedBlockHeader second) {
     return Evidence.newBuilder()
         .setTwinBlocks(TwinBlocks.newBuilder().setFirst(first).setSecond(second))
         .build();

@@ -126,7 +126,7 @@ public final class EvidenceRelay {
   /** Reacts to an update that the view has already applied. */
   public void onUpdate(ClusterUpdate update) {
     boolean isNewEpoch = context.getRoster().getEpoch() != handledEpoch;
-    long restartView = context.clusterState().getStanding().getRestartView();
+    long restartView = context.clusterState().getGlobalState().getRestartView();
     boolean isRestart = restartView != handledRestartView;
     if (isNewEpoch || isRestart || update.getGroupsCount() > 0) {
       accuser.removeSettledAccusations();
@@ -143,7 +143,7 @@ public final class EvidenceRelay {
 
   /** An exclusion that waits for operators can outlast its accusers. */
   private void offerPendingExclusions() {
-    if (context.clusterState().getStanding().getExclusionAlarm()) {
+    if (context.clusterState().getGlobalState().getExclusionAlarm()) {
       archive.offerOpenClaims(accuser);
     }
   }

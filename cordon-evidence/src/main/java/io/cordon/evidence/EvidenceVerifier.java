@@ -94,7 +94,7 @@ public final class EvidenceVerifier {
     meter.addSignatures(2);
     WrongRoot wrongRoot = null;
     switch (evidence.getKindCase()) {
-      case TWIN_BLOCKS -> verifyTwinBlocks(evidence.getTwinBlocks(), chain);
+      case TWIN_BLOCKS -> verifyConflictingBlocks(evidence.getTwinBlocks(), chain);
       case CONFLICTING_HEADERS -> verifyConflict(evidence.getConflictingHeaders(), chain);
       case ORDER_CONTRADICTION ->
           verifyContradiction(evidence.getOrderContradiction(), chain, meter);
@@ -154,9 +154,10 @@ public final class EvidenceVerifier {
   }
 
   private static List<Integer> listSigners(Evidence evidence) {
-    TwinBlocks twins = evidence.getTwinBlocks();
+    TwinBlocks equivocation = evidence.getTwinBlocks();
     return switch (evidence.getKindCase()) {
-      case TWIN_BLOCKS -> List.of(twins.getFirst().getHost(), twins.getSecond().getHost());
+      case TWIN_BLOCKS ->
+          List.of(equivocation.getFirst().getHost(), equivocation.getSecond().getHost());
       case CONFLICTING_HEADERS ->
           List.of(evidence.getConflictingHeaders().getFirst().getSignature().getHost());
       case ORDER_CONTRADICTION ->
@@ -166,17 +167,17 @@ public final class EvidenceVerifier {
     };
   }
 
-  private void verifyTwinBlocks(TwinBlocks twins, EpochChain chain)
+  private void verifyConflictingBlocks(TwinBlocks equivocation, EpochChain chain)
       throws InvalidMessageException, UndecidedException {
-    BlockHeader first = twins.getFirst().getHeader();
-    BlockHeader second = twins.getSecond().getHeader();
+    BlockHeader first = equivocation.getFirst().getHeader();
+    BlockHeader second = equivocation.getSecond().getHeader();
     if (first.equals(second)
         || !first.toBuilder().setContentDigest(second.getContentDigest()).build().equals(second)) {
       throw new InvalidMessageException(
           "blocks are not different contents for one epoch, round, domain and boot id");
     }
-    verifyBlockSignature(twins.getFirst(), chain);
-    verifyBlockSignature(twins.getSecond(), chain);
+    verifyBlockSignature(equivocation.getFirst(), chain);
+    verifyBlockSignature(equivocation.getSecond(), chain);
   }
 
   private void verifyBlockSignature(SignedBlockHeader block, EpochChain chain)

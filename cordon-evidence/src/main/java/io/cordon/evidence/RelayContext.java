@@ -38,7 +38,7 @@ record RelayContext(
   boolean isObsolete(Corroboration claim) {
     return Subject.isSettled(claim, getRoster())
         || (claim.hasOrderView()
-            && Views.mayPrecedeRollback(clusterState.getStanding(), claim.getOrderView()));
+            && Views.mayPrecedeRollback(clusterState.getGlobalState(), claim.getOrderView()));
   }
 
   long getNowMs() {

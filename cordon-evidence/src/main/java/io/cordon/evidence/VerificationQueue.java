@@ -11,8 +11,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.Comparator;
 import java.util.List;
@@ -185,7 +185,7 @@ final class VerificationQueue {
         turn.isVerifying = true;
         ClaimedEvidence delivery = Objects.requireNonNull(turn.delivery);
         EpochChain chain = context.chain().get();
-        Standing standing = context.clusterState().getStanding();
+        GlobalState globalState = context.clusterState().getGlobalState();
         List<Group> groups = context.clusterState().listGroups();
         EvidenceVerifier selected = selectVerifier();
         context
@@ -199,7 +199,7 @@ final class VerificationQueue {
         context
             .getEnvironment()
             .compute(
-                () -> ClaimCheck.checkClaim(selected, chain, standing, groups, delivery),
+                () -> ClaimCheck.checkClaim(selected, chain, globalState, groups, delivery),
                 check -> finishVerification(source, turn, check));
       }
     }

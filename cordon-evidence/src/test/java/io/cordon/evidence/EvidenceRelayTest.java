@@ -167,7 +167,7 @@ class EvidenceRelayTest {
     cluster.isLogStalled = false;
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 3_500)).isTrue();
     cluster.sentBytes = 0;
-    cluster.getRelay(1).submitAccusation(history.proveTwins(LIAR, LIAR));
+    cluster.getRelay(1).submitAccusation(history.proveEquivocation(LIAR, LIAR));
     cluster.simulation.runForMs(60_000);
     assertThat(cluster.sentBytes).isZero();
   }

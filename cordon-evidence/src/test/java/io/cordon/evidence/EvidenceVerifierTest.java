@@ -18,11 +18,11 @@ import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.Collections;
@@ -93,7 +93,7 @@ class EvidenceVerifierTest {
         ClaimCheck.checkClaim(
             new EvidenceVerifier(cluster.getIdentity(), CounterService.RESOLVER),
             chain,
-            Standing.getDefaultInstance(),
+            GlobalState.getDefaultInstance(),
             /* groups= */ List.of(),
             delivery);
 
@@ -106,7 +106,7 @@ class EvidenceVerifierTest {
   void eachKindAccusesItsSigner() throws Exception {
     for (Evidence evidence :
         List.of(
-            history.proveTwins(HOST, HOST + 1),
+            history.proveEquivocation(HOST, HOST + 1),
             history.proveConflict(HOST),
             history.proveContradiction(HOST, history.getHeader(3).setOrderHash(OTHER_DIGEST), 2),
             history.proveContradiction(HOST, history.getHeader(6).setView(1), 2),
@@ -234,43 +234,43 @@ class EvidenceVerifierTest {
   }
 
   @Test
-  void blocksAreTwinsOnlyWithinOneDomainEpochRoundAndBootId() {
-    SignedBlockHeader first = history.proveTwins(HOST, HOST).getTwinBlocks().getFirst();
-    BlockHeader twin = first.getHeader().toBuilder().setContentDigest(OTHER_DIGEST).build();
+  void blocksConflictOnlyWithinOneDomainEpochRoundAndBootId() {
+    SignedBlockHeader first = history.proveEquivocation(HOST, HOST).getTwinBlocks().getFirst();
+    BlockHeader conflicting = first.getHeader().toBuilder().setContentDigest(OTHER_DIGEST).build();
     for (BlockHeader.Builder second :
         List.of(
             first.getHeader().toBuilder(),
-            twin.toBuilder().setBootId(1),
-            twin.toBuilder().setRound(6),
-            twin.toBuilder().setEpoch(1))) {
+            conflicting.toBuilder().setBootId(1),
+            conflicting.toBuilder().setRound(6),
+            conflicting.toBuilder().setEpoch(1))) {
       assertInvalid(
-          EvidenceBuilders.buildTwinBlocks(first, history.signBlock(HOST + 1, second)),
+          EvidenceBuilders.buildConflictingBlocks(first, history.signBlock(HOST + 1, second)),
           "not different contents");
     }
-    assertInvalid(history.proveTwins(HOST, 0), "not in domain");
+    assertInvalid(history.proveEquivocation(HOST, 0), "not in domain");
   }
 
   @Test
-  void aTwinFromARemovedKeyAccusesOnlyTheRemovedHost() throws Exception {
+  void aConflictingBlockFromARemovedKeyAccusesOnlyTheRemovedHost() throws Exception {
     chain =
         Epochs.appendEpoch(
             cluster, chain, membership -> membership.getHostsBuilder(HOST + 1).setRemoved(true));
-    assertThat(verifyEvidence(history.proveTwins(HOST, HOST + 1)).accusedHost())
+    assertThat(verifyEvidence(history.proveEquivocation(HOST, HOST + 1)).accusedHost())
         .isEqualTo(HOST + 1);
     BlockHeader.Builder block = BlockHeader.newBuilder().setEpoch(1).setDomain(3);
     assertInvalid(
-        EvidenceBuilders.buildTwinBlocks(
+        EvidenceBuilders.buildConflictingBlocks(
             history.signBlock(HOST, block),
             history.signBlock(HOST + 1, block.setContentDigest(OTHER_DIGEST))),
         "not in domain");
   }
 
   @Test
-  void aClaimAboutTwinsNamesBothSignersAndEndsWithEither() {
-    Evidence twins = history.proveTwins(HOST, HOST + 1);
+  void aClaimAboutConflictingBlocksNamesBothSignersAndEndsWithEither() {
+    Evidence equivocation = history.proveEquivocation(HOST, HOST + 1);
     Corroboration claim =
-        EvidenceVerifier.createClaim(twins, chain.getRoster())
-            .setEvidenceDigest(MessageDigests.hashEvidence(twins))
+        EvidenceVerifier.createClaim(equivocation, chain.getRoster())
+            .setEvidenceDigest(MessageDigests.hashEvidence(equivocation))
             .build();
     assertThat(
             Stream.of(
@@ -281,7 +281,7 @@ class EvidenceVerifierTest {
                     variant ->
                         ClaimedEvidence.newBuilder()
                             .setClaim(variant)
-                            .setEvidence(twins.toByteString())
+                            .setEvidence(equivocation.toByteString())
                             .build())
                 .map(
                     delivery ->
@@ -289,7 +289,7 @@ class EvidenceVerifierTest {
                                 new EvidenceVerifier(
                                     cluster.getIdentity(), CounterService.RESOLVER),
                                 chain,
-                                Standing.getDefaultInstance(),
+                                GlobalState.getDefaultInstance(),
                                 /* groups= */ List.of(),
                                 delivery)
                             .status()))

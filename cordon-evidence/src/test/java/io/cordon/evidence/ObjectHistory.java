@@ -153,10 +153,10 @@ final class ObjectHistory {
         .build();
   }
 
-  Evidence proveTwins(int firstHost, int secondHost) {
+  Evidence proveEquivocation(int firstHost, int secondHost) {
     BlockHeader.Builder block =
         BlockHeader.newBuilder().setRound(5).setDomain(cluster.getRoster().getDomainOf(firstHost));
-    return EvidenceBuilders.buildTwinBlocks(
+    return EvidenceBuilders.buildConflictingBlocks(
         signBlock(firstHost, block), signBlock(secondHost, block.setContentDigest(OTHER_DIGEST)));
   }
 }

@@ -48,7 +48,7 @@ class RecordVerifierTest {
   void aRecordOfEachKindVerifiesAndFailsAfterAnyByteChanges() throws InvalidMessageException {
     for (Evidence evidence :
         List.of(
-            history.proveTwins(HOST, HOST),
+            history.proveEquivocation(HOST, HOST),
             history.proveConflict(HOST),
             history.proveContradiction(HOST, history.getHeader(5).setView(1), 3),
             history.proveWrongRoot(HOST))) {

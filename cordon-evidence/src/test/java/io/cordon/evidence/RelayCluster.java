@@ -10,10 +10,10 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -78,8 +78,8 @@ final class RelayCluster {
       ClusterUpdate update =
           ClusterUpdate.newBuilder()
               .setMembership(chain.getRoster().getMembership())
-              .setStanding(
-                  Standing.newBuilder()
+              .setGlobalState(
+                  GlobalState.newBuilder()
                       .setExclusionAlarm(hasExclusionAlarm)
                       .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
                       .setRestartView(restartView))

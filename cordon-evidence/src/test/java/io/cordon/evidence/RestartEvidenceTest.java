@@ -56,7 +56,9 @@ class RestartEvidenceTest {
     cluster.submissions.clear();
     cluster.isLogStalled = false;
 
-    cluster.getRelay(ACCUSER).submitAccusation(history.proveTwins(ACCUSED_HOST, ACCUSED_HOST));
+    cluster
+        .getRelay(ACCUSER)
+        .submitAccusation(history.proveEquivocation(ACCUSED_HOST, ACCUSED_HOST));
     assertThat(cluster.waitUntilExcluded(ACCUSED_DOMAIN, 5_000)).isTrue();
     assertThat(cluster.submissions.keySet()).noneMatch(claim -> claim.hasOrderView());
   }

@@ -11,7 +11,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.Standing;
+import io.cordon.protocol.proto.GlobalState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -60,7 +60,7 @@ class StepLimitObserverTest {
             .setEvidence(evidence.toByteString())
             .build();
     return ClaimCheck.checkClaim(
-            verifier, chain, Standing.getDefaultInstance(), /* groups= */ List.of(), delivery)
+            verifier, chain, GlobalState.getDefaultInstance(), /* groups= */ List.of(), delivery)
         .status();
   }
 

@@ -90,7 +90,7 @@ public final class Indexer {
 
   /** Expiry is not a change, so the blocks of an idle cluster do not report it. */
   private static void addHorizon(IndexWriter writer, VerifiedState state) {
-    ServiceVersion version = state.getStanding().getService();
+    ServiceVersion version = state.getGlobalState().getService();
     ChangeApplier.checkService(version);
     new ServiceSpec(version, null)
         .findRetentionMs()

@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
 import java.io.IOException;
@@ -79,7 +79,7 @@ class MonitoringServerTest {
       ClusterOverview overview =
           new ClusterOverview(
               hosts.cluster.getRoster(),
-              Standing.getDefaultInstance(),
+              GlobalState.getDefaultInstance(),
               List.of(),
               HostStatus.getDefaultInstance(),
               0,

@@ -32,7 +32,7 @@ final class CertifiedStateCache {
             CertifiedState.newBuilder()
                 .addAllViews(snapshot.views())
                 .addAllHeads(snapshot.heads())
-                .setStanding(snapshot.standing())
+                .setGlobalState(snapshot.globalState())
                 .build(),
             snapshot.state()));
   }
@@ -67,7 +67,7 @@ final class CertifiedStateCache {
       answer.clearViews();
     }
     if (!query.getDetailed()) {
-      answer.clearHeads().clearStanding();
+      answer.clearHeads().clearGlobalState();
     }
     return answer.addAllEpochDeltas(chain.getDeltasAfter(query.getKnownEpoch()));
   }

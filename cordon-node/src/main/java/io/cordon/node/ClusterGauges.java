@@ -34,11 +34,11 @@ final class ClusterGauges {
     metrics.registerGauge(
         "exclusion_alarm",
         "1 if a corroborated exclusion exceeds the limit on automatic exclusions.",
-        () -> clusterState.getStanding().getExclusionAlarm() ? 1 : 0);
+        () -> clusterState.getGlobalState().getExclusionAlarm() ? 1 : 0);
     metrics.registerGauge(
         "purgatory_hosts",
         "Hosts in purgatory.",
-        () -> clusterState.getStanding().getPurgatoryCount());
+        () -> clusterState.getGlobalState().getPurgatoryCount());
     metrics.registerGauge(
         "degraded_objects",
         "Objects with fewer members than configured.",
@@ -69,7 +69,7 @@ final class ClusterGauges {
   }
 
   static long countUnderreplicatedObjects(Parameters parameters, LocalClusterState clusterState) {
-    if (!ProtocolFeature.LEARNERS.isEnabled(clusterState.getStanding())) {
+    if (!ProtocolFeature.LEARNERS.isEnabled(clusterState.getGlobalState())) {
       return 0;
     }
     Roster roster = clusterState.getRoster();

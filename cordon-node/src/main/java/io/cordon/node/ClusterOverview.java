@@ -1,9 +1,9 @@
 package io.cordon.node;
 
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.replica.RequestSummary;
 import java.util.List;
 
@@ -18,7 +18,7 @@ import java.util.List;
  */
 public record ClusterOverview(
     Roster roster,
-    Standing standing,
+    GlobalState globalState,
     List<Group> groups,
     HostStatus status,
     long commitAgeMs,

@@ -8,8 +8,8 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.DrainCommand;
 import io.cordon.protocol.proto.DrainInstruction;
 import io.cordon.protocol.proto.DrainRequest;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,7 +72,7 @@ final class DrainController {
         clusterState.getRoster().isKnownHost(context.host())
             && isSigner.test(clusterState.getRoster().getHost(context.host()).getPublicKey());
     if (!byHost
-        && clusterState.getStanding().getOperators().getPublicKeysList().stream()
+        && clusterState.getGlobalState().getOperators().getPublicKeysList().stream()
             .noneMatch(isSigner)) {
       throw new InvalidMessageException(
           "the command is signed by neither this host's key nor an operator key");
@@ -85,18 +85,18 @@ final class DrainController {
   }
 
   private void reconcileDrain() {
-    Standing standing = clusterState.getStanding();
+    GlobalState globalState = clusterState.getGlobalState();
     standby.setDraining(
         requested
             && clusterState.getRoster().getStandbys(context.domain()).stream()
                 .anyMatch(
                     host ->
                         host != context.host()
-                            && !standing.getDrainingHostsList().contains(host)
-                            && !standing.getDownHostsList().contains(host)));
-    if (requested != standing.getDrainingHostsList().contains(context.host())
+                            && !globalState.getDrainingHostsList().contains(host)
+                            && !globalState.getDownHostsList().contains(host)));
+    if (requested != globalState.getDrainingHostsList().contains(context.host())
         && (commandReceived
-            || (!standing.getDownHostsList().contains(context.host())
+            || (!globalState.getDownHostsList().contains(context.host())
                 && readiness.getAsBoolean()))) {
       submitter.accept(
           Payload.newBuilder()

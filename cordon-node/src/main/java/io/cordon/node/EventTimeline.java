@@ -8,10 +8,10 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.PurgatoryEntry;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class EventTimeline {
   private final BitSet objectsWithoutQuorum = new BitSet();
   private final BitSet recoveringDomains = new BitSet();
   private Roster roster;
-  private Standing standing = Standing.getDefaultInstance();
+  private GlobalState globalState = GlobalState.getDefaultInstance();
   private boolean initialized;
   private int validatorHost = -1;
   private OptionalLong stallStartMs = OptionalLong.empty();
@@ -69,8 +69,8 @@ final class EventTimeline {
     if (update.hasMembership()) {
       compareMembership();
     }
-    if (update.hasStanding()) {
-      compareStanding();
+    if (update.hasGlobalState()) {
+      compareGlobalState();
     }
     if (update.getFull()
         || update.getGroupsList().stream().anyMatch(GroupUpdate::getPlacementChanged)) {
@@ -127,25 +127,25 @@ final class EventTimeline {
     addDifference(EventKind.DOMAIN_REMOVED, wasPresent, present, this::getDomainName);
   }
 
-  private void compareStanding() {
-    Standing previous = standing;
-    standing = clusterState.getStanding();
-    BitSet purgatory = getPurgatoryHosts(standing);
+  private void compareGlobalState() {
+    GlobalState previous = globalState;
+    globalState = clusterState.getGlobalState();
+    BitSet purgatory = getPurgatoryHosts(globalState);
     BitSet previousPurgatory = getPurgatoryHosts(previous);
     addDifference(EventKind.PURGATORY_ENTERED, purgatory, previousPurgatory, this::getHostName);
     addDifference(EventKind.PURGATORY_LEFT, previousPurgatory, purgatory, this::getHostName);
-    BitSet draining = createSet(standing.getDrainingHostsList());
+    BitSet draining = createSet(globalState.getDrainingHostsList());
     BitSet previousDraining = createSet(previous.getDrainingHostsList());
     addDifference(EventKind.DRAIN_STARTED, draining, previousDraining, this::getHostName);
     addDifference(EventKind.DRAIN_ENDED, previousDraining, draining, this::getHostName);
-    if (standing.getExclusionAlarm() && !previous.getExclusionAlarm()) {
+    if (globalState.getExclusionAlarm() && !previous.getExclusionAlarm()) {
       addEvent(
           EventKind.EXCLUSION_ALARM,
           listNames(selectDomains(roster, Domain::hasExclusion), this::getDomainName));
     }
-    if (standing.getOperatorSequence() > previous.getOperatorSequence()) {
+    if (globalState.getOperatorSequence() > previous.getOperatorSequence()) {
       addEvent(
-          EventKind.OPERATOR_CHANGE, List.of(Long.toString(standing.getOperatorSequence() - 1)));
+          EventKind.OPERATOR_CHANGE, List.of(Long.toString(globalState.getOperatorSequence() - 1)));
     }
   }
 
@@ -190,7 +190,7 @@ final class EventTimeline {
 
   private boolean isConvicted(int host) {
     return roster.getDomain(roster.getDomainOf(host)).hasExclusion()
-        || standing.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
+        || globalState.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
   }
 
   private void finishRecovery() {
@@ -261,8 +261,8 @@ final class EventTimeline {
     return domains;
   }
 
-  private static BitSet getPurgatoryHosts(Standing standing) {
-    return createSet(standing.getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList());
+  private static BitSet getPurgatoryHosts(GlobalState globalState) {
+    return createSet(globalState.getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList());
   }
 
   private static BitSet createSet(List<Integer> indexes) {

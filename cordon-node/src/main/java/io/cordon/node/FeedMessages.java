@@ -7,12 +7,12 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.PurgatoryEntry;
-import io.cordon.protocol.proto.Standing;
 
 /**
  * Decodes the FEED channel. Its senders are hosts of this domain, whose statements about the log
@@ -35,7 +35,7 @@ final class FeedMessages {
     }
     for (ClusterUpdate update : message.getPage().getUpdatesList()) {
       checkMembership(update.getMembership());
-      checkStanding(update.getStanding());
+      checkGlobalState(update.getGlobalState());
       for (GroupUpdate group : update.getGroupsList()) {
         checkIndex("object", group.getHead().getObject(), cluster.getObjectCount());
         for (Member member : group.getGroup().getView().getMembersList()) {
@@ -57,11 +57,11 @@ final class FeedMessages {
     }
   }
 
-  private static void checkStanding(Standing standing) throws InvalidMessageException {
-    for (PurgatoryEntry entry : standing.getPurgatoryList()) {
+  private static void checkGlobalState(GlobalState globalState) throws InvalidMessageException {
+    for (PurgatoryEntry entry : globalState.getPurgatoryList()) {
       checkIndex("host", entry.getHost(), MAX_INDEX_COUNT);
     }
-    for (int host : standing.getDrainingHostsList()) {
+    for (int host : globalState.getDrainingHostsList()) {
       checkIndex("host", host, MAX_INDEX_COUNT);
     }
   }

@@ -158,7 +158,7 @@ final class FeedPublisher {
   private static boolean hasContent(ClusterUpdate update) {
     return update.getGroupsCount() > 0
         || update.hasMembership()
-        || update.hasStanding()
+        || update.hasGlobalState()
         || update.getConfigsCount() > 0;
   }
 }

@@ -247,7 +247,7 @@ public final class Node implements EventHandler {
         epochRoster.getEpoch() > clusterState.getRoster().getEpoch()
             ? epochRoster
             : clusterState.getRoster(),
-        clusterState.getStanding(),
+        clusterState.getGlobalState(),
         IntStream.range(0, clusterState.isInitialized() ? context.cluster().getObjectCount() : 0)
             .mapToObj(clusterState::getGroup)
             .toList(),
@@ -312,7 +312,7 @@ public final class Node implements EventHandler {
     if (stallMonitor.isStalled()) {
       return "the last commit arrived " + feed.getUpdateAgeMs() + " ms ago";
     }
-    if (clusterState.getStanding().getTimeUnconfirmed()) {
+    if (clusterState.getGlobalState().getTimeUnconfirmed()) {
       return Limits.UNCONFIRMED_TIME_REASON;
     }
     if (!feed.isHistoryConfirmed()) {

@@ -283,7 +283,7 @@ final class Standby implements LogApplication {
                         b.domain(),
                         b.round(),
                         b.timestampMs(),
-                        b.twin(),
+                        b.equivocation(),
                         selectPayload(b),
                         b.signedHeader().getHeader().getBootId()))
             .toList();
@@ -357,7 +357,7 @@ final class Standby implements LogApplication {
 
   @Override
   public void onEquivocation(SignedBlockHeader first, SignedBlockHeader second) {
-    accuser.accept(EvidenceBuilders.buildTwinBlocks(first, second));
+    accuser.accept(EvidenceBuilders.buildConflictingBlocks(first, second));
   }
 
   private void detectDowntime(long logTimeMs) {
@@ -408,7 +408,7 @@ final class Standby implements LogApplication {
     if (validator && clusterState.isInitialized() && nowMs >= nextReportMs) {
       List<HostReport> reports =
           new ArrayList<>(
-              monitor.createReports(getRoster(), clusterState.getStanding().getDownHostsList()));
+              monitor.createReports(getRoster(), clusterState.getGlobalState().getDownHostsList()));
       for (int host : log.listCatchingUpValidators()) {
         if (getRoster().isActiveHost(host)
             && stateMachine.needsCatchUpReport(getRoster().getDomainOf(host), context.domain())) {

@@ -23,7 +23,7 @@ class ClusterGaugesTest {
         new LocalClusterState(
             TestCluster.newBuilder().setDomains(10, 1).setObjects(1, 3).build().getIdentity());
     ClusterUpdate.Builder update = ClusterUpdate.newBuilder();
-    update.getStandingBuilder().setProtocolVersion(protocolVersion);
+    update.getGlobalStateBuilder().setProtocolVersion(protocolVersion);
     Group.Builder group = update.addGroupsBuilder().getGroupBuilder();
     for (int host = 0; host < 3; host++) {
       group.getViewBuilder().setReplicaCount(3).addMembersBuilder().setHost(host);

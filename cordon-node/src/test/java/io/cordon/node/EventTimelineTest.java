@@ -6,11 +6,11 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ClusterOverview.Recovery;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.PurgatoryEntry;
-import io.cordon.protocol.proto.Standing;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ class EventTimelineTest {
 
   @BeforeEach
   void applyFirstState() {
-    applyUpdate(createViewUpdate(0, 1, 2, 3).setFull(true).setStanding(createPurgatory(6)));
+    applyUpdate(createViewUpdate(0, 1, 2, 3).setFull(true).setGlobalState(createPurgatory(6)));
   }
 
   @Test
@@ -46,9 +46,9 @@ class EventTimelineTest {
     Membership.Builder membership = cluster.getRoster().getMembership().toBuilder();
     membership.setEpoch(1).getDomainsBuilder(5).getExclusionBuilder().setCommitIndex(1);
     applyUpdate(
-        ClusterUpdate.newBuilder().setMembership(membership).setStanding(createPurgatory(4)));
+        ClusterUpdate.newBuilder().setMembership(membership).setGlobalState(createPurgatory(4)));
     applyUpdate(
-        ClusterUpdate.newBuilder().setMembership(membership).setStanding(createPurgatory(4)));
+        ClusterUpdate.newBuilder().setMembership(membership).setGlobalState(createPurgatory(4)));
     membership.setEpoch(2).getDomainsBuilder(5).clearExclusion();
     applyUpdate(ClusterUpdate.newBuilder().setMembership(membership));
     List.of(0, 0, 1).forEach(timeline::onValidatorChanged);
@@ -63,7 +63,7 @@ class EventTimelineTest {
 
   @Test
   void aMemberThatASpareReplacesInTheSameCommitIsCounted() {
-    applyUpdate(createViewUpdate(0, 1, 2, 4).setStanding(createPurgatory(3)));
+    applyUpdate(createViewUpdate(0, 1, 2, 4).setGlobalState(createPurgatory(3)));
     assertThat(timeline.listRecoveries())
         .containsExactly(new Recovery(100, 0, true, List.of("d03"), 1));
   }
@@ -100,8 +100,8 @@ class EventTimelineTest {
     timeline.onUpdate(update);
   }
 
-  private static Standing.Builder createPurgatory(int host) {
-    return Standing.newBuilder().addPurgatory(PurgatoryEntry.newBuilder().setHost(host));
+  private static GlobalState.Builder createPurgatory(int host) {
+    return GlobalState.newBuilder().addPurgatory(PurgatoryEntry.newBuilder().setHost(host));
   }
 
   private static ClusterUpdate.Builder createViewUpdate(int... hosts) {

@@ -70,9 +70,9 @@ class NodeInputTest {
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 1 << 20})
-  void standingWithAnImpossibleHostIsRejected(int host) {
+  void globalStateWithAnImpossibleHostIsRejected(int host) {
     FeedMessage.Builder message = FeedMessage.newBuilder();
-    message.getPageBuilder().addUpdatesBuilder().getStandingBuilder().addDrainingHosts(host);
+    message.getPageBuilder().addUpdatesBuilder().getGlobalStateBuilder().addDrainingHosts(host);
     node.onPeerMessage(0, Channel.FEED, message.build().toByteString());
     assertThat(getMetric("invalid_messages")).isEqualTo(1);
   }

@@ -30,7 +30,7 @@ public final class Endorsements {
 
   public static boolean isRequired(LocalClusterState clusterState, View view) {
     return isRequired(
-        clusterState.getStanding().getProtocolVersion(),
+        clusterState.getGlobalState().getProtocolVersion(),
         clusterState.getRoster(),
         Views.getQuorum(view));
   }

@@ -1,10 +1,10 @@
 package io.cordon.protocol;
 
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.OrderHead;
-import io.cordon.protocol.proto.Standing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ public final class LocalClusterState {
   private final BitSet lateDomainHosts = new BitSet();
   private ClientDirectory clients;
   private Roster roster;
-  private Standing standing = Standing.getDefaultInstance();
+  private GlobalState globalState = GlobalState.getDefaultInstance();
   private long commitIndex = -1;
   private long logTimeMs;
   private long activeTimeMs;
@@ -48,10 +48,10 @@ public final class LocalClusterState {
     if (update.hasMembership() && update.getMembership().getEpoch() != roster.getEpoch()) {
       roster = new Roster(update.getMembership());
     }
-    if (update.hasStanding()) {
-      standing = update.getStanding();
+    if (update.hasGlobalState()) {
+      globalState = update.getGlobalState();
       lateDomainHosts.clear();
-      standing
+      globalState
           .getPurgatoryList()
           .forEach(item -> lateDomainHosts.set(item.getHost(), item.getDomainLate()));
     }
@@ -90,8 +90,8 @@ public final class LocalClusterState {
     return roster;
   }
 
-  public Standing getStanding() {
-    return standing;
+  public GlobalState getGlobalState() {
+    return globalState;
   }
 
   /** Returns whether the log displaces all members on {@code host} without further complaints. */

@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceRequest;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.ObjectViews;
@@ -19,7 +20,6 @@ import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.proto.Standing;
 import java.util.List;
 
 /** The digest of each message type that has one. */
@@ -72,8 +72,8 @@ public final class MessageDigests {
     return Digests.computeDigest(Purpose.ORDER_HEAD, head);
   }
 
-  public static ByteString hashStanding(Standing standing) {
-    return Digests.computeDigest(Purpose.STANDING, standing);
+  public static ByteString hashGlobalState(GlobalState globalState) {
+    return Digests.computeDigest(Purpose.STANDING, globalState);
   }
 
   public static ByteString hashEvidence(Evidence evidence) {

@@ -1,6 +1,6 @@
 package io.cordon.protocol;
 
-import io.cordon.protocol.proto.StandingOrBuilder;
+import io.cordon.protocol.proto.GlobalStateOrBuilder;
 
 /**
  * The rules that differ between protocol versions. A standby replays stored commits, and a verifier
@@ -89,7 +89,7 @@ public enum ProtocolFeature {
     return protocolVersion >= firstVersion;
   }
 
-  public boolean isEnabled(StandingOrBuilder standing) {
-    return isEnabled(standing.getProtocolVersion());
+  public boolean isEnabled(GlobalStateOrBuilder globalState) {
+    return isEnabled(globalState.getProtocolVersion());
   }
 }

@@ -4,10 +4,10 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.CompleteLearner;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,9 +31,9 @@ public final class Views {
    * Returns whether a header of {@code view} can be of a history that a rollback has lost. It then
    * proves nothing by contradicting this history's order or headers.
    */
-  public static boolean mayPrecedeRollback(Standing standing, long view) {
-    return standing.getTimeUnconfirmed()
-        || Long.compareUnsigned(view, standing.getRestartView()) < 0;
+  public static boolean mayPrecedeRollback(GlobalState globalState, long view) {
+    return globalState.getTimeUnconfirmed()
+        || Long.compareUnsigned(view, globalState.getRestartView()) < 0;
   }
 
   /** Returns the order of domains in which all clients prefer the proposers of {@code object}. */
@@ -146,10 +146,10 @@ public final class Views {
         .orElse(group.getCheckpoints(0));
   }
 
-  /** Returns the learners of {@code object} in the standing of a certified state. */
-  public static ObjectLearners getLearners(Standing standing, int object) {
-    return object < standing.getLearnersCount()
-        ? standing.getLearners(object)
+  /** Returns the learners of {@code object} in the global state of a certified state. */
+  public static ObjectLearners getLearners(GlobalState globalState, int object) {
+    return object < globalState.getLearnersCount()
+        ? globalState.getLearners(object)
         : ObjectLearners.getDefaultInstance();
   }
 }

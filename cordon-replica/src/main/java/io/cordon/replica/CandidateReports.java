@@ -152,7 +152,7 @@ final class CandidateReports {
       // A restart forgets the spares. Every host of a domain without a validator is in purgatory.
       context
           .clusterState
-          .getStanding()
+          .getGlobalState()
           .getPurgatoryList()
           .forEach(entry -> holders.add(entry.getHost()));
     }

@@ -341,7 +341,7 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   boolean isHostInPurgatory() {
-    return context.clusterState.getStanding().getPurgatoryList().stream()
+    return context.clusterState.getGlobalState().getPurgatoryList().stream()
         .anyMatch(entry -> entry.getHost() == context.localHost);
   }
 

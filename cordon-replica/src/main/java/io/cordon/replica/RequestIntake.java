@@ -121,7 +121,7 @@ final class RequestIntake {
     if (!context.clusterState.isInitialized() || context.feed.isStale()) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no recent commit");
     }
-    if (context.clusterState.getStanding().getTimeUnconfirmed()) {
+    if (context.clusterState.getGlobalState().getTimeUnconfirmed()) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE, Limits.UNCONFIRMED_TIME_REASON);
     }

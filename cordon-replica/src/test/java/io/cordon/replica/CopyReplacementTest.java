@@ -8,8 +8,8 @@ import io.cordon.execution.StateChunk;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Payload;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.TransferMessage;
@@ -102,7 +102,8 @@ class CopyReplacementTest {
     harness.lyingHosts.add(NEW_HOST);
     ClusterUpdate.Builder update =
         ClusterUpdate.newBuilder()
-            .setStanding(Standing.newBuilder().setProtocolVersion(Limits.MAX_PROTOCOL_VERSION));
+            .setGlobalState(
+                GlobalState.newBuilder().setProtocolVersion(Limits.MAX_PROTOCOL_VERSION));
     harness.getHost(NEW_HOST).getHandler(TestHost.class).applyUpdate(update.build());
     sendFaultingRequests(1_500);
     harness.group.addCandidate(NEW_HOST);

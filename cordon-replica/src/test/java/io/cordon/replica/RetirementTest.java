@@ -7,9 +7,9 @@ import io.cordon.execution.StateChunk;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClusterUpdate;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.TransferMessage;
@@ -116,12 +116,13 @@ class RetirementTest {
   @Test
   void aConvictedHostKeepsItsCopyUntilItsFeedShowsItsReturn() {
     harness.runLoad(0, 1_500);
-    applyStanding(Standing.newBuilder().addPurgatory(PurgatoryEntry.newBuilder().setHost(HOST)));
+    applyGlobalState(
+        GlobalState.newBuilder().addPurgatory(PurgatoryEntry.newBuilder().setHost(HOST)));
     harness.removeMember(HOST);
     harness.runLoad(0, 3_000);
     assertThat(listCopies()).hasSize(1);
 
-    applyStanding(Standing.newBuilder());
+    applyGlobalState(GlobalState.newBuilder());
 
     harness.waitUntil(() -> listCopies().isEmpty(), 500);
   }
@@ -224,11 +225,11 @@ class RetirementTest {
     IntStream.range(5, 9).forEach(host -> harness.waitForJoin(host, 5_000));
   }
 
-  private void applyStanding(Standing.Builder standing) {
+  private void applyGlobalState(GlobalState.Builder globalState) {
     ClusterUpdate update =
         ClusterUpdate.newBuilder()
             .setLogTimeMs(harness.cluster.getScheduler().getWallTimeMs())
-            .setStanding(standing)
+            .setGlobalState(globalState)
             .build();
     harness.getHost(HOST).getHandler(TestHost.class).applyUpdate(update);
   }

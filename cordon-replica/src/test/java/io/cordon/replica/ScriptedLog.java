@@ -171,15 +171,15 @@ public final class ScriptedLog {
             .setLogTimeMs(logTimeMs)
             .setActiveTimeMs(logTimeMs);
     if (restartView != 0) {
-      update.getStandingBuilder().setRestartView(restartView);
+      update.getGlobalStateBuilder().setRestartView(restartView);
     }
     if (protocolVersion != 0) {
-      update.getStandingBuilder().setProtocolVersion(protocolVersion);
+      update.getGlobalStateBuilder().setProtocolVersion(protocolVersion);
     }
     if (membership != null) {
       update
           .setMembership(membership)
-          .getStandingBuilder()
+          .getGlobalStateBuilder()
           .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION);
     }
     ClusterUpdate.Builder full = update.clone().setFull(true);

@@ -9,10 +9,10 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.ServiceVersion;
-import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeReader {
   /** The cluster state that the change applies to. {@code clients} includes revoked ones. */
   public record CurrentState(
-      int objectCount, Roster roster, Standing standing, NavigableMap<Integer, Client> clients) {}
+      int objectCount,
+      Roster roster,
+      GlobalState globalState,
+      NavigableMap<Integer, Client> clients) {}
 
   private interface ActionReader {
     void readAction(SpecValue entry) throws IOException;
@@ -55,7 +58,7 @@ public final class ChangeReader {
     this.current = current;
     membership = new MembershipActions(current.roster(), change);
     clients = new ClientActionReader(current.clients().values(), keyDirectory, change);
-    operators = current.standing().getOperators();
+    operators = current.globalState().getOperators();
     readersByName.put("add_domain", membership::addDomain);
     readersByName.put("remove_domain", membership::removeDomain);
     readersByName.put("readmit_domain", membership::readmitDomain);
@@ -91,7 +94,7 @@ public final class ChangeReader {
       throw new InvalidFileException(
           file, "the change has no actions, or only clients that are already enrolled");
     }
-    return reader.change.setSequence(current.standing().getOperatorSequence()).build();
+    return reader.change.setSequence(current.globalState().getOperatorSequence()).build();
   }
 
   /** Reads a list of actions, each a mapping from the action's name to its arguments. */
@@ -185,7 +188,7 @@ public final class ChangeReader {
   }
 
   private void setService(SpecValue entry) throws InvalidFileException {
-    ServiceVersion active = current.standing().getService();
+    ServiceVersion active = current.globalState().getService();
     ServiceVersion version = ServiceSpec.readService(entry, active.getSettingsList()).version();
     if (!version.getName().equals(active.getName())) {
       throw entry.createError(

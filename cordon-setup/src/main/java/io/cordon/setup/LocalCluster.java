@@ -106,7 +106,7 @@ public final class LocalCluster {
         } catch (IOException e) {
           checkAlive(started);
           Optional<VerifiedState> state = tryFetchState(client);
-          if (state.isPresent() && state.get().getStanding().getTimeUnconfirmed()) {
+          if (state.isPresent() && state.get().getGlobalState().getTimeUnconfirmed()) {
             return Limits.UNCONFIRMED_TIME_REASON;
           } else if (getElapsedMs(startNs) >= timeoutMs) {
             if (state.isPresent()

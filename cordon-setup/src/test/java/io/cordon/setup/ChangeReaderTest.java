@@ -7,9 +7,9 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.MoveHost;
 import io.cordon.protocol.proto.OperatorChange;
-import io.cordon.protocol.proto.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,11 +201,14 @@ class ChangeReaderTest {
   private OperatorChange readFile(String fileName, String text, ClientKeyDirectory keys)
       throws IOException {
     genesis.getClientsList().forEach(client -> clients.putIfAbsent(client.getId(), client));
-    Standing standing =
-        Standing.newBuilder().setOperatorSequence(3).setOperators(genesis.getOperators()).build();
+    GlobalState globalState =
+        GlobalState.newBuilder()
+            .setOperatorSequence(3)
+            .setOperators(genesis.getOperators())
+            .build();
     return ChangeReader.readChange(
         Files.writeString(directory.resolve(fileName), text),
-        new ChangeReader.CurrentState(2, new Roster(genesis.getMembership()), standing, clients),
+        new ChangeReader.CurrentState(2, new Roster(genesis.getMembership()), globalState, clients),
         keys);
   }
 }

@@ -11,6 +11,7 @@ import io.cordon.node.ClusterOverview.EventKind;
 import io.cordon.node.ClusterOverview.Recovery;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroborator;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
@@ -18,7 +19,6 @@ import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.RefusalReason;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
@@ -154,7 +154,7 @@ class StatusPageIT {
     ClusterOverview overview =
         new ClusterOverview(
             new Roster(membership.build()),
-            Standing.newBuilder()
+            GlobalState.newBuilder()
                 .addPurgatory(
                     PurgatoryEntry.newBuilder()
                         .setHost(11)

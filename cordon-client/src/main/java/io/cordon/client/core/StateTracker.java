@@ -98,7 +98,7 @@ final class StateTracker {
     if (!environment.getLogTimeEstimator().isConfirmed()) {
       return "the local clock differs from log time, and too few domains have answered to correct it";
     }
-    if (detailedState != null && detailedState.getStanding().getTimeUnconfirmed()) {
+    if (detailedState != null && detailedState.getGlobalState().getTimeUnconfirmed()) {
       return Limits.UNCONFIRMED_TIME_REASON;
     }
     return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
@@ -112,11 +112,11 @@ final class StateTracker {
   ObjectLearners getLearners(int object) {
     return detailedState == null
         ? ObjectLearners.getDefaultInstance()
-        : Views.getLearners(detailedState.getStanding(), object);
+        : Views.getLearners(detailedState.getGlobalState(), object);
   }
 
   boolean hasExclusionAlarm() {
-    return detailedState != null && detailedState.getStanding().getExclusionAlarm();
+    return detailedState != null && detailedState.getGlobalState().getExclusionAlarm();
   }
 
   long getLogTimeMs() {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.Outcome;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Result;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +37,7 @@ class ClientFailureTest {
   @Test
   void nothingIsSentWhileLogTimeIsUnconfirmed() {
     assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
-    hosts.authority.setStanding(Standing.newBuilder().setTimeUnconfirmed(true).build());
+    hosts.authority.setGlobalState(GlobalState.newBuilder().setTimeUnconfirmed(true).build());
     hosts.scheduler.runForMs(2_100);
     hosts.requestHosts.clear();
 
@@ -45,7 +45,7 @@ class ClientFailureTest {
     assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Refused.class);
     assertThat(hosts.requestHosts).isEmpty();
 
-    hosts.authority.setStanding(Standing.getDefaultInstance());
+    hosts.authority.setGlobalState(GlobalState.getDefaultInstance());
     assertThat(hosts.runRequest().outcome()).isInstanceOf(Outcome.Certified.class);
     assertThat(hosts.core.findNotReadyReason()).isNull();
   }

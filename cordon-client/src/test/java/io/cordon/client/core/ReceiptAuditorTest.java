@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import io.cordon.client.Outcome;
 import io.cordon.client.RevokedReceipt;
 import io.cordon.protocol.proto.AuditResult;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Receipt;
-import io.cordon.protocol.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -188,7 +188,7 @@ class ReceiptAuditorTest {
   }
 
   private void setExclusionAlarm(boolean alarm) {
-    hosts.authority.setStanding(Standing.newBuilder().setExclusionAlarm(alarm).build());
+    hosts.authority.setGlobalState(GlobalState.newBuilder().setExclusionAlarm(alarm).build());
     hosts.scheduler.runForMs(5_000);
   }
 

@@ -7,11 +7,11 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.RedundancyLoss;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ import java.util.List;
 public record ChangeContext(
     Parameters parameters,
     Roster roster,
-    Standing standing,
+    GlobalState globalState,
     ClientStatus clients,
     List<ObjectStatus> objects,
     List<Integer> runningDomains) {
@@ -56,7 +56,7 @@ public record ChangeContext(
     return new ChangeContext(
         state.cluster.getParameters(),
         state.roster,
-        state.buildCertifiedStanding(),
+        state.buildCertifiedGlobalState(),
         new ClientStatus(
             state.cluster.getGenesis().getClientsList(),
             state.configs.getCurrent().getClientOverridesList(),
@@ -113,7 +113,7 @@ public record ChangeContext(
   /** Returns the result of {@code change} under the active protocol version. */
   OperatorPlan createPlan(OperatorChange change) throws InvalidMessageException {
     OperatorPlan plan = OperatorPlan.createPlan(this, change);
-    if (ProtocolFeature.REMOVAL_CHECKS.isEnabled(standing)) {
+    if (ProtocolFeature.REMOVAL_CHECKS.isEnabled(globalState)) {
       RemovalChecks.validateRemovals(this, change, plan);
     }
     return plan;

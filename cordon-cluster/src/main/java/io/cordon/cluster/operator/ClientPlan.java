@@ -67,7 +67,7 @@ final class ClientPlan {
 
   /** Two changes that were prepared independently can give one key to two clients. */
   private void checkNewKey(Client client) throws InvalidMessageException {
-    if (ProtocolFeature.INDEPENDENT_CHANGES.isEnabled(context.standing())
+    if (ProtocolFeature.INDEPENDENT_CHANGES.isEnabled(context.globalState())
         && !client.getRevoked()
         && holdersByKey.get(client.getPublicKey()) instanceof Client holder
         && holder.getId() != client.getId()) {

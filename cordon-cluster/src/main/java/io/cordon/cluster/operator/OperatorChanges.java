@@ -154,7 +154,7 @@ public final class OperatorChanges {
       state.operators.setLedger(
           ChangeLedgers.recordChange(state.operators.getLedger(), change.getChange(), sequence));
     }
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     OperatorChangeOutcome.Builder outcome =
         OperatorChangeOutcome.newBuilder()
             .setChange(change)

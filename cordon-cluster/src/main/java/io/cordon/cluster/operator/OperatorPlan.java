@@ -51,9 +51,9 @@ final class OperatorPlan {
   private OperatorPlan(ChangeContext context) {
     this.context = context;
     membership = context.roster().getMembership().toBuilder();
-    policy = context.standing().getOperators();
-    protocolVersion = context.standing().getProtocolVersion();
-    service = context.standing().getService();
+    policy = context.globalState().getOperators();
+    protocolVersion = context.globalState().getProtocolVersion();
+    service = context.globalState().getService();
     clients = new ClientPlan(context);
   }
 
@@ -73,7 +73,7 @@ final class OperatorPlan {
         throw new InvalidMessageException("action %d: %s", i + 1, String.valueOf(e.getMessage()));
       }
     }
-    if (!ProtocolFeature.UNCOUNTED_REMOVALS.isEnabled(context.standing())) {
+    if (!ProtocolFeature.UNCOUNTED_REMOVALS.isEnabled(context.globalState())) {
       GenesisValidator.validateEntryCounts(plan.membership.build());
     }
     GenesisValidator.validateMembership(plan.membership.build());
@@ -142,11 +142,11 @@ final class OperatorPlan {
 
   /** The outcome must not depend on the versions that this build supports. */
   private void setProtocolVersion(int version) throws InvalidMessageException {
-    if (ProtocolFeature.AUTOMATIC_ACTIVATION.isEnabled(context.standing())) {
+    if (ProtocolFeature.AUTOMATIC_ACTIVATION.isEnabled(context.globalState())) {
       throw new InvalidMessageException(
           "set_protocol_version is obsolete, because each release activates its own version");
     }
-    int expectedVersion = context.standing().getProtocolVersion() + 1;
+    int expectedVersion = context.globalState().getProtocolVersion() + 1;
     if (version != expectedVersion) {
       throw new InvalidMessageException(
           "protocol version is %d, expected the next one, %d", version, expectedVersion);
@@ -288,7 +288,7 @@ final class OperatorPlan {
         standbys.stream()
             .filter(context.roster()::isActiveHost)
             .filter(host -> roster.getHost(host).equals(context.roster().getHost(host)))
-            .filter(host -> !context.standing().getDownHostsList().contains(host))
+            .filter(host -> !context.globalState().getDownHostsList().contains(host))
             .count();
     return context.runningDomains().contains(domain)
         && runningCount >= Quorums.getMajority(standbys.size());

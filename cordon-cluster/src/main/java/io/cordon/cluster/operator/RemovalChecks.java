@@ -30,7 +30,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
       throws InvalidMessageException {
     RemovalChecks checks = new RemovalChecks(context, new Roster(plan.membership.build()));
     List<ObjectStatus> protectedObjects = listProtectedObjects(context, change, plan);
-    if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
+    if (ProtocolFeature.LEARNERS.isEnabled(context.globalState())) {
       checks.validateCopyCapacity(change);
       for (ObjectStatus status : protectedObjects) {
         checks.validateCopyCount(status, plan);
@@ -46,10 +46,10 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     RedundancyLoss loss = budget.computeLoss();
     for (ObjectStatus status : protectedObjects) {
       checks.validateObjectHolders(status);
-      if (ProtocolFeature.LEARNERS.isEnabled(context.standing())) {
+      if (ProtocolFeature.LEARNERS.isEnabled(context.globalState())) {
         checks.validateCompleteCopies(status.view());
       }
-      if (ProtocolFeature.REMOVAL_BUDGET.isEnabled(context.standing())) {
+      if (ProtocolFeature.REMOVAL_BUDGET.isEnabled(context.globalState())) {
         budget.validateLoss(status.view().getObject(), loss, status.unsettledLoss());
       }
     }
@@ -118,7 +118,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
                 domain ->
                     context.roster().getStandbys(domain).stream()
                         .filter(roster::isActiveHost)
-                        .anyMatch(host -> !context.standing().getDownHostsList().contains(host)))
+                        .anyMatch(host -> !context.globalState().getDownHostsList().contains(host)))
             .count();
     int requiredCount = Math.min(context.roster().getMaxFaulty(), roster.getMaxFaulty()) + 1;
     if (holderCount < requiredCount) {
@@ -151,7 +151,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     long runningCount =
         view.getMembersList().stream()
             .filter(member -> context.runningDomains().contains(member.getDomain()))
-            .filter(member -> !context.standing().getDownHostsList().contains(member.getHost()))
+            .filter(member -> !context.globalState().getDownHostsList().contains(member.getHost()))
             .count();
     if (runningCount < quorum) {
       throw new InvalidMessageException(
@@ -183,7 +183,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
    * gives it fewer than f + 2 replicas never had that protection.
    */
   private void validateCompleteCopies(View view) throws InvalidMessageException {
-    ObjectLearners learners = Views.getLearners(context.standing(), view.getObject());
+    ObjectLearners learners = Views.getLearners(context.globalState(), view.getObject());
     int placedCount =
         view.getMembersCount()
             + learners.getCompleteHostsCount()

@@ -40,7 +40,7 @@ public final class TimeConfirmation {
       return false;
     }
     state.progress.setTimeUnconfirmed(unconfirmed);
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     return !unconfirmed;
   }
 

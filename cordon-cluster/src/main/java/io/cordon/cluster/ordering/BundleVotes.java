@@ -83,7 +83,7 @@ final class BundleVotes {
                       domain,
                       /* round= */ 0,
                       /* timestampMs= */ 0,
-                      /* twin= */ false,
+                      /* equivocation= */ false,
                       ByteString.EMPTY),
                   vote));
     }

@@ -52,7 +52,7 @@ public final class DeferredVotes {
                 block.getDomain(),
                 block.getRound(),
                 block.getTimestampMs(),
-                /* twin= */ false,
+                /* equivocation= */ false,
                 ByteString.EMPTY),
             block.getVotes());
       }

@@ -104,7 +104,7 @@ public final class PlacementReconciler {
   private List<GroupState> selectGroups(boolean sweepDue) {
     int turnCount = Math.min(MAX_SWEEPS_PER_TURN, state.groups.size() / MIN_GROUPS_PER_SWEEP);
     if (turnCount <= 1
-        || state.changes.standingChanged
+        || state.changes.globalStateChanged
         || !state.isEnabled(ProtocolFeature.LEARNERS)) {
       return state.groups;
     }

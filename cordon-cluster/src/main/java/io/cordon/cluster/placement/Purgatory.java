@@ -210,7 +210,7 @@ public final class Purgatory {
   }
 
   private void recordChange(PurgatoryChange.Builder change) {
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     state.addRecord(ManagementRecord.newBuilder().setPurgatoryChange(change));
   }
 }

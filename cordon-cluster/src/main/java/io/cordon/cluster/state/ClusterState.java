@@ -19,9 +19,9 @@ import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -256,17 +256,17 @@ public final class ClusterState {
   }
 
   /** Adds the learners, which hosts know from their groups and clients do not. */
-  public Standing buildCertifiedStanding() {
-    Standing.Builder standing = buildStanding().toBuilder();
+  public GlobalState buildCertifiedGlobalState() {
+    GlobalState.Builder globalState = buildGlobalState().toBuilder();
     if (isEnabled(ProtocolFeature.LEARNERS)) {
-      groups.forEach(group -> standing.addLearners(group.buildLearners()));
+      groups.forEach(group -> globalState.addLearners(group.buildLearners()));
     }
-    return standing.build();
+    return globalState.build();
   }
 
-  public Standing buildStanding() {
-    Standing.Builder standing =
-        Standing.newBuilder()
+  public GlobalState buildGlobalState() {
+    GlobalState.Builder globalState =
+        GlobalState.newBuilder()
             .setOperatorSequence(operators.getSequence())
             .setOperators(operators.getPolicy())
             .setProtocolVersion(operators.getProtocolVersion())
@@ -277,15 +277,15 @@ public final class ClusterState {
     for (int host = 0; host < hosts.size(); host++) {
       HostRecord.Builder record = hosts.get(host);
       if (record.hasPurgatory()) {
-        standing.addPurgatory(record.getPurgatory());
+        globalState.addPurgatory(record.getPurgatory());
       }
       if (record.getDown()) {
-        standing.addDownHosts(host);
+        globalState.addDownHosts(host);
       }
       if (record.getDraining()) {
-        standing.addDrainingHosts(host);
+        globalState.addDrainingHosts(host);
       }
     }
-    return standing.build();
+    return globalState.build();
   }
 }

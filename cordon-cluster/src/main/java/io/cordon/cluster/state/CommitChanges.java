@@ -22,13 +22,13 @@ public final class CommitChanges {
 
   // Sanctions wait for the last block of the commit, so all its entries are ordered in one view.
   public final TreeSet<Integer> downHosts = new TreeSet<>();
-  public final TreeSet<Integer> twinDomains = new TreeSet<>();
+  public final TreeSet<Integer> equivocatingDomains = new TreeSet<>();
   public final TreeSet<Long> resignedReplicaIds = new TreeSet<>();
   public final TreeMap<Integer, Long> lostHeightsByObject = new TreeMap<>();
   public final TreeSet<Integer> refutedObjects = new TreeSet<>();
 
   public boolean accusationsChanged;
-  public boolean standingChanged;
+  public boolean globalStateChanged;
   public boolean placementRequired;
 
   private final TreeMap<Integer, GroupUpdate.Builder> groupUpdates = new TreeMap<>();
@@ -64,8 +64,8 @@ public final class CommitChanges {
     return changedGroups.get(group.object) && getGroupUpdate(group).getPlacementChanged();
   }
 
-  public void markStandingChanged() {
-    standingChanged = true;
+  public void markGlobalStateChanged() {
+    globalStateChanged = true;
     placementRequired = true;
   }
 

@@ -6,14 +6,20 @@ import com.google.protobuf.ByteString;
  * A committed block.
  *
  * @param timestampMs the author's clock, which is untrusted
- * @param twin whether another block of this domain and round was committed earlier
+ * @param equivocation whether another block of this domain and round was committed earlier
  * @param payload untrusted bytes, possibly empty
  * @param bootId changes with each validator of the domain
  */
 public record DomainBlock(
-    int domain, long round, long timestampMs, boolean twin, ByteString payload, long bootId) {
+    int domain,
+    long round,
+    long timestampMs,
+    boolean equivocation,
+    ByteString payload,
+    long bootId) {
   /** Creates a block of a domain that never restarts. */
-  public DomainBlock(int domain, long round, long timestampMs, boolean twin, ByteString payload) {
-    this(domain, round, timestampMs, twin, payload, /* bootId= */ 0);
+  public DomainBlock(
+      int domain, long round, long timestampMs, boolean equivocation, ByteString payload) {
+    this(domain, round, timestampMs, equivocation, payload, /* bootId= */ 0);
   }
 }

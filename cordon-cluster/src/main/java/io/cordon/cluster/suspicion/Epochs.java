@@ -38,7 +38,7 @@ public final class Epochs {
     state.roster = roster;
     state.extendToRoster();
     state.changes.update.setMembership(roster.getMembership());
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     state.addRecord(
         ManagementRecord.newBuilder()
             .setMembershipChange(

@@ -12,8 +12,8 @@ import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Exclusion;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Membership;
-import io.cordon.protocol.proto.Standing;
 
 /** Excludes a domain once f + 1 domains, so at least one correct one, have verified evidence. */
 public final class Exclusions {
@@ -64,7 +64,7 @@ public final class Exclusions {
     return corroboration.hasOrderView()
         && (state.progress.getRenumberingCommitIndex() != 0
             || Views.mayPrecedeRollback(
-                Standing.newBuilder()
+                GlobalState.newBuilder()
                     .setTimeUnconfirmed(state.progress.getTimeUnconfirmed())
                     .setRestartView(state.progress.getRestartView())
                     .build(),
@@ -127,7 +127,7 @@ public final class Exclusions {
     }
     if (alarm != state.operators.getExclusionAlarm()) {
       state.operators.setExclusionAlarm(alarm);
-      state.changes.markStandingChanged();
+      state.changes.markGlobalStateChanged();
     }
     if (excludedCount > 0) {
       epochs.startEpoch(membership, Cause.CAUSE_EXCLUDED);

@@ -108,7 +108,7 @@ public final class Restarts {
   public void renumberViews() {
     long viewsPerMs = state.isEnabled(ProtocolFeature.ROLLBACK_DETECTION) ? VIEWS_PER_MS : 1;
     state.progress.setRestartView(state.getLogTimeMs() * viewsPerMs);
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     state.groups.forEach(state.changes::markViewChanged);
   }
 }

@@ -80,8 +80,8 @@ public final class Suspicion {
           .setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
     }
     domain.setLastBlockMs(nowMs);
-    if (block.twin()) {
-      state.changes.twinDomains.add(block.domain());
+    if (block.equivocation()) {
+      state.changes.equivocatingDomains.add(block.domain());
     }
   }
 
@@ -111,7 +111,7 @@ public final class Suspicion {
     HostRecord.Builder host = state.hosts.get(report.getHost());
     if (host.getDown() != report.getDown()) {
       host.setDown(report.getDown());
-      state.changes.markStandingChanged();
+      state.changes.markGlobalStateChanged();
       if (report.getDown()) {
         state.changes.downHosts.add(report.getHost());
       } else {
@@ -166,7 +166,7 @@ public final class Suspicion {
       host.setDraining(request.getDraining())
           .setDrainedByOperator(request.getByOperator())
           .setNextDrainChangeMs(state.getActiveMs() + timeouts.suspicionMs);
-      state.changes.markStandingChanged();
+      state.changes.markGlobalStateChanged();
       if (state.isEnabled(ProtocolFeature.DRAIN_RECORDS)) {
         state.addRecord(
             ManagementRecord.newBuilder()
@@ -259,7 +259,7 @@ public final class Suspicion {
         }
       }
     }
-    for (int domain : state.changes.twinDomains) {
+    for (int domain : state.changes.equivocatingDomains) {
       purgatory.convictHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_TWIN_BLOCKS);
     }
     if (!state.changes.downHosts.isEmpty()) {

@@ -69,7 +69,7 @@ public final class VersionActivation {
     state.operators.setProtocolVersion(version);
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
-    state.changes.markStandingChanged();
+    state.changes.markGlobalStateChanged();
     state.changes.placementRequired = true;
     return true;
   }
@@ -82,7 +82,7 @@ public final class VersionActivation {
    * after a downtime.
    */
   public Payload parsePayload(DomainBlock block) {
-    if (block.twin() || block.payload().isEmpty()) {
+    if (block.equivocation() || block.payload().isEmpty()) {
       return Payload.getDefaultInstance();
     }
     try {

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Decides the anchor slots of a round from one state of the DAG and one schedule.
  *
  * <p>Correct validators agree, whatever blocks each holds. Q votes and Q non-votes for one slot, or
- * Q votes for each of two twins, would need a correct domain with two blocks in one round. After a
- * direct commit, every block three or more rounds later reaches one of the Q certificates, so the
- * indirect rule commits too. After a direct skip no certificate exists, so it skips too. Two
- * indirect decisions use the same later anchor, by induction from the highest slot.
+ * Q votes for each of two conflicting blocks, would need a correct domain with two blocks in one
+ * round. After a direct commit, every block three or more rounds later reaches one of the Q
+ * certificates, so the indirect rule commits too. After a direct skip no certificate exists, so it
+ * skips too. Two indirect decisions use the same later anchor, by induction from the highest slot.
  */
 final class CommitRule {
   /** The distance from a slot to the first round whose every block reaches its certificates. */

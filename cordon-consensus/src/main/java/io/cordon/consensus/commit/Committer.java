@@ -36,7 +36,7 @@ public final class Committer {
   private static final Comparator<Commit.Block> COMMIT_ORDER =
       Comparator.comparingLong(Commit.Block::round)
           .thenComparingInt(Commit.Block::domain)
-          .thenComparing(Commit.Block::twin);
+          .thenComparing(Commit.Block::equivocation);
 
   private final Dag dag;
   private final AnchorSchedule schedule;
@@ -91,12 +91,12 @@ public final class Committer {
     }
   }
 
-  /** Lists the new blocks, at most one twin for each domain, and moves the tips. */
+  /** Lists the new blocks, at most one conflicting block for each domain, and moves the tips. */
   private List<Commit.Block> collectHistory(List<Vertex> anchors) {
     List<Vertex> history = new ArrayList<>(anchors);
     List<Commit.Block> blocks = new ArrayList<>();
     Map<Long, Vertex> selectedBySlot = new HashMap<>();
-    IndexSet twinDomains = new IndexSet();
+    IndexSet equivocatingDomains = new IndexSet();
     for (int i = 0; i < history.size(); i++) {
       for (Vertex parent : history.get(i).parents) {
         int domain = parent.getDomain();
@@ -113,7 +113,7 @@ public final class Committer {
           }
           firstId = selected.block.getKey().id();
         }
-        if (!firstId.equals(parent.block.getKey().id()) && twinDomains.add(domain)) {
+        if (!firstId.equals(parent.block.getKey().id()) && equivocatingDomains.add(domain)) {
           blocks.add(describeBlock(parent.block, true));
         }
       }
@@ -130,13 +130,13 @@ public final class Committer {
     return Collections.unmodifiableList(blocks);
   }
 
-  private static Commit.Block describeBlock(Block block, boolean twin) {
-    ByteString payload = twin ? ByteString.EMPTY : block.getPayload();
+  private static Commit.Block describeBlock(Block block, boolean equivocation) {
+    ByteString payload = equivocation ? ByteString.EMPTY : block.getPayload();
     return new Commit.Block(
         block.getDomain(),
         block.getRound(),
         block.getTimestampMs(),
-        twin,
+        equivocation,
         payload,
         block.getSignedHeader(),
         block.getContent());

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * it are kept for lagging peers until they are <em>pruned</em>; no decision depends on them.
  */
 public final class Dag {
-  /** Twins under different boot ids can be an accident, so they count for this many rounds only. */
-  private static final int TWIN_MEMORY_ROUNDS = 32;
+  /**
+   * Conflicting blocks under different boot ids can be an accident, so they count for this many
+   * rounds only.
+   */
+  private static final int EQUIVOCATION_MEMORY_ROUNDS = 32;
 
   private final Roster roster;
   private final DagRound emptyRound;
@@ -58,9 +61,9 @@ public final class Dag {
     }
     checkInvariant(block.getRound() <= getHighestRound(), "block skips a round of the DAG");
     DagRound round = getRound(block.getRound());
-    for (Vertex twin : round.getSlot(block.getDomain())) {
-      boolean proven = twin.block.getBootId() == block.getBootId();
-      long untilRound = proven ? Long.MAX_VALUE : getHighestRound() + TWIN_MEMORY_ROUNDS;
+    for (Vertex conflicting : round.getSlot(block.getDomain())) {
+      boolean proven = conflicting.block.getBootId() == block.getBootId();
+      long untilRound = proven ? Long.MAX_VALUE : getHighestRound() + EQUIVOCATION_MEMORY_ROUNDS;
       equivocatorUntilRounds[block.getDomain()] =
           Math.max(equivocatorUntilRounds[block.getDomain()], untilRound);
     }
@@ -196,7 +199,9 @@ public final class Dag {
         .toList();
   }
 
-  /** Returns whether this host has seen twins of {@code domain}. It is local knowledge. */
+  /**
+   * Returns whether this host has seen conflicting blocks of {@code domain}. It is local knowledge.
+   */
   public boolean isEquivocator(int domain) {
     return equivocatorUntilRounds[domain] > getHighestRound();
   }

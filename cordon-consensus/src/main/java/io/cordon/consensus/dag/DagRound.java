@@ -89,7 +89,10 @@ public final class DagRound {
     return vertices;
   }
 
-  /** Returns the vertices of {@code domain} in order of arrival; more than one are twins. */
+  /**
+   * Returns the vertices of {@code domain} in order of arrival; more than one are conflicting
+   * blocks.
+   */
   public List<Vertex> getSlot(int domain) {
     return slots.get(domain);
   }

@@ -8,7 +8,7 @@ import java.util.List;
  * A block in the {@link Dag}, with the tallies that the commit rule reads.
  *
  * <p>A <em>position</em> is a vertex's index in its round, in local order of arrival. Sets of
- * positions tell twins apart, which sets of domains cannot.
+ * positions tell conflicting blocks apart, which sets of domains cannot.
  */
 public final class Vertex {
   public final Block block;

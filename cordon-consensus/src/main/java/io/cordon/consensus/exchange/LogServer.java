@@ -86,21 +86,23 @@ public final class LogServer {
   }
 
   /**
-   * Answers a relayed block that has a twin here with that twin. The relay references blocks of
-   * their author, which others must fetch in every round, until it has seen a pair of twins itself.
+   * Answers a relayed block that conflicts with a local one with that local block. The relay
+   * references blocks of their author, which others must fetch in every round, until it has seen
+   * such a pair itself.
    */
   public void onBlockAccepted(Block block, BlockSource source) {
     List<Vertex> slot = log.getCurrent().dag.getRound(block.getRound()).getSlot(block.getDomain());
     if (slot.size() > 1
         && source.kind() == BlockSource.Kind.PUSHED
         && source.domain() != block.getDomain()) {
-      Block twin = slot.getFirst().block;
-      if (tryCharge(fetchLimiter, source.host(), twin.getEncodedBytes() + MIN_REQUEST_COST_BYTES)) {
+      Block conflicting = slot.getFirst().block;
+      if (tryCharge(
+          fetchLimiter, source.host(), conflicting.getEncodedBytes() + MIN_REQUEST_COST_BYTES)) {
         peers.sendMessage(
             source.host(),
             Channel.CONSENSUS,
             ConsensusMessage.newBuilder()
-                .setBlocks(BlockList.newBuilder().addBlocks(twin.getEncoding())));
+                .setBlocks(BlockList.newBuilder().addBlocks(conflicting.getEncoding())));
       }
     }
   }

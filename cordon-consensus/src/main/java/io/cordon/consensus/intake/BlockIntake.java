@@ -34,15 +34,18 @@ public final class BlockIntake {
    */
   public static final int MAX_UNSOLICITED_PER_SLOT = 2;
 
-  /** For each source domain: further twins, and blocks that evict a suspended one. */
+  /** For each source domain: further conflicting blocks, and blocks that evict a suspended one. */
   private static final int EXCESS_BLOCKS_PER_SECOND = 20;
 
-  /** For each source domain, between two commits: only a commit lets the DAG discard twins. */
-  private static final int MAX_SURPLUS_TWIN_BYTES = 32 << 20;
+  /**
+   * For each source domain, between two commits: only a commit lets the DAG discard conflicting
+   * blocks.
+   */
+  private static final int MAX_SURPLUS_CONFLICT_BYTES = 32 << 20;
 
   /**
-   * The wait for the first renewal of the reserve for twins. Each further wait is twice as long, so
-   * memory grows with the logarithm of a stall's duration.
+   * The wait for the first renewal of the reserve for conflicting blocks. Each further wait is
+   * twice as long, so memory grows with the logarithm of a stall's duration.
    */
   private static final int RESERVE_RENEWAL_MS = 250;
 
@@ -166,8 +169,8 @@ public final class BlockIntake {
 
   /** Runs before the signature check, so that a flood costs few verifications. */
   private boolean hasCapacity(Block block, BlockSource source, boolean solicited, long nowMs) {
-    boolean surplus = isSurplusTwin(block);
-    if (surplus && (!solicited || !tryAdmitTwin(block, source, nowMs))) {
+    boolean surplus = isSurplusConflict(block);
+    if (surplus && (!solicited || !tryAdmitConflict(block, source, nowMs))) {
       return false;
     }
     if (suspended.hasCapacity(source, solicited) || dag.findMissingParents(block).isEmpty()) {
@@ -183,8 +186,8 @@ public final class BlockIntake {
    * f + 1 correct domains hold it and confirm that, or it is within the budget of some correct
    * block, which one reserve covers.
    */
-  private boolean tryAdmitTwin(Block block, BlockSource source, long nowMs) {
-    if (surplusBytesByDomain.getOrDefault(source.domain(), 0L) < MAX_SURPLUS_TWIN_BYTES) {
+  private boolean tryAdmitConflict(Block block, BlockSource source, long nowMs) {
+    if (surplusBytesByDomain.getOrDefault(source.domain(), 0L) < MAX_SURPLUS_CONFLICT_BYTES) {
       return true;
     }
     SuspendedBlocks.MissingBlock missing = suspended.findMissingBlock(block.getKey());
@@ -226,7 +229,7 @@ public final class BlockIntake {
     suspended.addBlock(block, source, solicited, dag.findMissingParents(block), nowMs);
   }
 
-  private boolean isSurplusTwin(Block block) {
+  private boolean isSurplusConflict(Block block) {
     return getSlot(block).size() >= MAX_UNSOLICITED_PER_SLOT;
   }
 
@@ -238,7 +241,7 @@ public final class BlockIntake {
     for (SuspendedBlocks.Entry entry = queue.poll(); entry != null; entry = queue.poll()) {
       Block block = entry.block;
       boolean needed = entry.solicited || suspended.isMissing(block.getKey());
-      if ((needed || !isSurplusTwin(block)) && tryAcceptBlock(block, entry.source)) {
+      if ((needed || !isSurplusConflict(block)) && tryAcceptBlock(block, entry.source)) {
 
         queue.addAll(suspended.releaseDependents(block.getKey()));
       }
@@ -246,20 +249,20 @@ public final class BlockIntake {
   }
 
   private boolean tryAcceptBlock(Block block, BlockSource source) {
-    List<Vertex> twins = getSlot(block);
+    List<Vertex> slot = getSlot(block);
     if (dag.tryAddBlock(block) == null) {
       return false;
     }
-    if (twins.size() >= MAX_UNSOLICITED_PER_SLOT && !source.isTrusted()) {
+    if (slot.size() >= MAX_UNSOLICITED_PER_SLOT && !source.isTrusted()) {
       surplusBytesByDomain.merge(source.domain(), (long) block.getEncodedBytes(), Long::sum);
     }
     listener.onBlockAccepted(block, source);
-    for (Vertex twin : twins) {
-      if (twin.block.getBootId() == block.getBootId()
+    for (Vertex conflicting : slot) {
+      if (conflicting.block.getBootId() == block.getBootId()
           && block.getRound() >= nextReportRounds[block.getDomain()]) {
         nextReportRounds[block.getDomain()] =
             block.getRound() + EQUIVOCATION_REPORT_INTERVAL_ROUNDS;
-        listener.onEquivocation(twin.block, block);
+        listener.onEquivocation(conflicting.block, block);
       }
     }
     return true;

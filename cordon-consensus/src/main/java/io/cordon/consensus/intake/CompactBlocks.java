@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Restores the parent ids of compact blocks from the DAG, and passes whole blocks to the intake.
  *
  * <p>The signed content has the digest of the ids, so a wrong guess is detected. A block whose
- * parents are absent, or are twins of those in the DAG, waits here, unverified, until they arrive
+ * parents are absent, or conflict with those in the DAG, waits here, unverified, until they arrive
  * or {@link #pollRequests} has it fetched in full. Dropping it is like losing its message.
  */
 public final class CompactBlocks {

@@ -65,15 +65,15 @@ public final class ParentSelection {
     // These are referenced only to reach Q parents, since the others must fetch their blocks.
     for (int domain : roster.getActiveDomains()) {
       if (domain != ownDomain && !isComplete() && isAvoided(domain, ownDomain)) {
-        selectTwin(dag.getRound(round - 1).getSlot(domain));
+        selectFromSlot(dag.getRound(round - 1).getSlot(domain));
       }
     }
   }
 
   /**
-   * Returns whether {@code domain} has twins, or is demoted and has recently shown a block to few
-   * besides this validator. Serving that one's blocks in every round would exceed the others'
-   * request rate, and make this validator's blocks late.
+   * Returns whether {@code domain} has conflicting blocks, or is demoted and has recently shown a
+   * block to few besides this validator. Serving that one's blocks in every round would exceed the
+   * others' request rate, and make this validator's blocks late.
    */
   private boolean isAvoided(int domain, int ownDomain) {
     if (dag.isEquivocator(domain)) {
@@ -108,9 +108,9 @@ public final class ParentSelection {
     }
   }
 
-  private void selectTwin(List<Vertex> slot) {
-    for (Vertex twin : slot) {
-      if (trySelect(twin)) {
+  private void selectFromSlot(List<Vertex> slot) {
+    for (Vertex conflicting : slot) {
+      if (trySelect(conflicting)) {
         return;
       }
     }

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * them.
  *
  * <p>The boot id is drawn for this ballot alone and rounds only increase under it, so the domain
- * never signs twins with one boot id, whatever happens to its disks. A proposal taken over from a
- * predecessor keeps its boot id and its block ids.
+ * never signs conflicting blocks with one boot id, whatever happens to its disks. A proposal taken
+ * over from a predecessor keeps its boot id and its block ids.
  */
 public final class Validator {
   private static final int MAX_BLOCKS_PER_PROPOSAL = 32;

@@ -62,7 +62,7 @@ final class CommitRuleTest {
   }
 
   @Test
-  void twinCertificatesCountOnce() {
+  void conflictingCertificatesCountOnce() {
     List<Block> votes = addVotes(3);
     addBlocks(blocks.createRound(4, d -> d < 2 ? votes.subList(1, 4) : votes));
     addBlocks(List.of(blocks.createBlock(4, 3, votes)));

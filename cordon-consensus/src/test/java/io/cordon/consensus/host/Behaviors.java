@@ -48,7 +48,7 @@ public final class Behaviors {
     };
   }
 
-  /** Sends one of {@code versionCount} twins, chosen by the receiver's domain. */
+  /** Sends one of {@code versionCount} conflicting blocks, chosen by the receiver's domain. */
   static LogCluster.Behavior createEquivocating(LogCluster cluster, int versionCount) {
     return (sender, receiver, channel, message) -> {
       ConsensusMessage.Builder edited =

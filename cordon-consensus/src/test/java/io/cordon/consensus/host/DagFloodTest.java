@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Hostile domains that aim at the quotas for suspended blocks, twins and catch-up sessions. */
+/**
+ * Hostile domains that aim at the quotas for suspended blocks, conflicting blocks and catch-up
+ * sessions.
+ */
 final class DagFloodTest {
 
   /** Returns {@code block} of the last domain with a full payload and another own parent. */
@@ -180,7 +183,7 @@ final class DagFloodTest {
   }
 
   @Test
-  void twinsOccupyBoundedMemoryWhileNothingCommits() throws InvalidMessageException {
+  void conflictingBlocksOccupyBoundedMemoryWhileNothingCommits() throws InvalidMessageException {
     LogCluster cluster = LogCluster.createWithLargestBlocks(3).startCluster();
     TestBlocks blocks = new TestBlocks(4);
     Dag dag = blocks.createCommitter().getDag();
@@ -203,8 +206,8 @@ final class DagFloodTest {
               public void onEquivocation(Block first, Block second) {}
             });
     for (int i = 0; i < (44 << 20) / cluster.getMaxPayloadBytes(); i++) {
-      Block twin = forgeFullBlock(cluster, blocks.createBlock(1, 3, List.of()), List.of());
-      intake.offerBlock(twin, new BlockSource(BlockSource.Kind.REQUESTED, 3, 3));
+      Block conflicting = forgeFullBlock(cluster, blocks.createBlock(1, 3, List.of()), List.of());
+      intake.offerBlock(conflicting, new BlockSource(BlockSource.Kind.REQUESTED, 3, 3));
       cluster.runForMs(10);
     }
     assertThat(dag.getRetainedBytes()).isBetween(32L << 20, 34L << 20);

@@ -121,7 +121,7 @@ final class EpochTest {
       cluster.runForMs(8_000);
     }
     assertThat(cluster.getHost(9).log.getStatus().role()).isEqualTo(ConsensusStatus.Role.OBSERVER);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test

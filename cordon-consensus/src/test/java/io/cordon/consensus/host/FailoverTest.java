@@ -70,12 +70,12 @@ final class FailoverTest {
 
     cluster.waitForDomains(LIVE_DOMAINS, 500);
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void pausedValidatorSignsNoTwinAndBecomesAFollower(int seed) {
+  void pausedValidatorDoesNotEquivocateAndBecomesAFollower(int seed) {
     LogCluster cluster = startAtQuorum(seed % 2 == 0 ? 3 : 5, seed);
     int paused = cluster.findValidator(0);
     cluster.getMachine(paused).pause();
@@ -87,7 +87,7 @@ final class FailoverTest {
     cluster.waitForHost(paused, 1_000);
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
     assertThat(cluster.getHost(paused).log.getValidatorHost()).hasValue(successor);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -105,7 +105,7 @@ final class FailoverTest {
     assertThat(cluster.countCommits(1_000)).isGreaterThan(40);
     cluster.runForMs(600);
     assertThat(cluster.getHost(isolated).log.isValidator()).isFalse();
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -133,7 +133,7 @@ final class FailoverTest {
 
     cluster.getMachine(last).restart();
     cluster.waitForDomains(LIVE_DOMAINS, 2_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -178,7 +178,7 @@ final class FailoverTest {
           () -> cluster.getHost(host).log.getStatus().role() == ConsensusStatus.Role.FOLLOWER,
           2_000);
     }
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -200,12 +200,12 @@ final class FailoverTest {
 
     cluster.getMachine(validator).restart();
     cluster.waitForDomains(LIVE_DOMAINS, 5_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void laggingSuccessorSignsNoTwinAndDeliversTheBlockThatItTookOver(boolean missesEpoch) {
+  void laggingSuccessorDoesNotEquivocateAndDeliversTheBlockThatItTookOver(boolean missesEpoch) {
     LogCluster cluster = startAtQuorum(5, 8);
     int validator = cluster.findValidator(0);
     int successor = (validator + 1) % 5;
@@ -238,7 +238,7 @@ final class FailoverTest {
 
     cluster.network.removeFilter(heartbeatsOnly);
     cluster.waitForDomains(LIVE_DOMAINS, 1_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   /** Replaces a Replicate message that has contents with an empty one, and then returns false. */

@@ -33,8 +33,8 @@ final class HostileDomainTest {
     VERY_SLOW,
     WITHHOLDING_FROM_HALF,
     WITHHOLDING_FROM_ALL_BUT_ONE,
-    TWO_TWINS,
-    MANY_TWINS;
+    TWO_BLOCKS_PER_ROUND,
+    MANY_BLOCKS_PER_ROUND;
 
     LogCluster.Behavior createBehavior(LogCluster cluster, int domain) {
       return switch (this) {
@@ -45,8 +45,8 @@ final class HostileDomainTest {
             Behaviors.createWithholding(cluster, other -> (other + domain) % 2 == 0);
         case WITHHOLDING_FROM_ALL_BUT_ONE ->
             Behaviors.createWithholding(cluster, other -> other == domain % 9);
-        case TWO_TWINS -> Behaviors.createEquivocating(cluster, 2);
-        case MANY_TWINS -> Behaviors.createEquivocating(cluster, 5);
+        case TWO_BLOCKS_PER_ROUND -> Behaviors.createEquivocating(cluster, 2);
+        case MANY_BLOCKS_PER_ROUND -> Behaviors.createEquivocating(cluster, 5);
       };
     }
   }
@@ -76,13 +76,13 @@ final class HostileDomainTest {
   }
 
   @Test
-  void twinsAreReportedAndMarkedInTheCommits() {
+  void conflictingBlocksAreReportedAndMarkedInTheCommits() {
     LogCluster cluster = new LogCluster(4, 1, 2).startCluster();
     cluster.setBehavior(3, Behaviors.createEquivocating(cluster, 2));
     cluster.runForMs(500);
 
     assertThat(cluster.getHost(0).equivocations).hasSize(1);
-    assertThat(cluster.oracle.committedTwinDomains).containsExactly(3);
+    assertThat(cluster.oracle.committedEquivocators).containsExactly(3);
   }
 
   @Test

@@ -35,10 +35,10 @@ final class LogOracle {
   /** The time at which each domain's latest committed block was created. */
   final long[] committedBlockTimesMs = new long[Limits.MAX_DOMAINS];
 
-  final Set<Integer> committedTwinDomains = new TreeSet<>();
+  final Set<Integer> committedEquivocators = new TreeSet<>();
 
   /** Slots in which a correct domain signed two blocks, under different boot ids. */
-  int twinCount;
+  int equivocationCount;
 
   long logTimeMs;
 
@@ -82,9 +82,9 @@ final class LogOracle {
     assertThat(commit.logTimeMs()).isGreaterThanOrEqualTo(logTimeMs);
     logTimeMs = commit.logTimeMs();
     for (Commit.Block block : commit.blocks()) {
-      if (block.twin()) {
+      if (block.equivocation()) {
         assertThat(block.payload().size()).isZero();
-        committedTwinDomains.add(block.domain());
+        committedEquivocators.add(block.domain());
       } else {
         assertThat(committedSlots.add(new Slot(epoch, block.round(), block.domain()))).isTrue();
         committedPayloadCounts[block.domain()] += block.payload().isEmpty() ? 0 : 1;
@@ -115,8 +115,10 @@ final class LogOracle {
                 new Slot(header.getEpoch(), header.getRound(), header.getDomain()),
                 _ -> new HashMap<>());
         BlockHeader earlier = headersByBootId.putIfAbsent(header.getBootId(), header);
-        assertThat(earlier == null || earlier.equals(header)).as("no provable twins").isTrue();
-        twinCount += earlier == null && headersByBootId.size() > 1 ? 1 : 0;
+        assertThat(earlier == null || earlier.equals(header))
+            .as("no provable conflicting blocks")
+            .isTrue();
+        equivocationCount += earlier == null && headersByBootId.size() > 1 ? 1 : 0;
       }
     }
   }

@@ -19,9 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cold starts of domains that have, or are said to have, forgotten blocks that they signed. */
 final class LostStateTest {
-  /** With the hostile domain, a twin of domain 0 would make f + 1 equivocators. */
+  /** With the hostile domain, a conflicting block of domain 0 would make f + 1 equivocators. */
   @Test
-  void erasedDomainSignsNoTwinOnTheWordOfALaggingAndAHostileDomain() {
+  void erasedDomainDoesNotEquivocateOnTheWordOfALaggingAndAHostileDomain() {
     LogCluster cluster = new LogCluster(4, 1, 1).startCluster();
     cluster.network.partition(List.of(2));
     cluster.runForMs(500);
@@ -41,11 +41,11 @@ final class LostStateTest {
     cluster.runForMs(5_000);
 
     assertThat(cluster.getHost(0).log.getStatus().round()).isGreaterThan(laggingRound + 2);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
     cluster.network.removePartitions();
     cluster.setBehavior(3, cluster::injectMessage);
     cluster.waitForDomains(List.of(0, 1, 2), 5_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   /** The erased domain is one of the f = 2 faults, so Q correct domains remain to answer it. */
@@ -68,7 +68,7 @@ final class LostStateTest {
     cluster.setBehavior(5, cluster::injectMessage);
     cluster.crashDomain(6);
     cluster.waitForDomains(List.of(0), 1_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   private static ByteString hideLaterRounds(ByteString bytes, long lastRound) {
@@ -158,6 +158,6 @@ final class LostStateTest {
 
     cluster.simulation.getHostsOfDomain(6).forEach(SimulatedHost::restart);
     cluster.waitForCluster(5_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 }

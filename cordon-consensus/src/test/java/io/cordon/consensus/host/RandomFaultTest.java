@@ -66,7 +66,7 @@ final class RandomFaultTest {
       cluster.getLatestRoster().getStandbys(domain).forEach(h -> cluster.waitForHost(h, 5_000));
     }
     if (forgetfulDomain < 0) {
-      assertThat(cluster.oracle.twinCount).isZero();
+      assertThat(cluster.oracle.equivocationCount).isZero();
     }
   }
 

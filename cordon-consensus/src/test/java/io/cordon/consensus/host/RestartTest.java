@@ -20,7 +20,7 @@ final class RestartTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void powerCutsLoseNoCommitAndCauseNoTwin(int standbyCount) {
+  void powerCutsLoseNoCommitAndCauseNoEquivocation(int standbyCount) {
     LogCluster cluster = new LogCluster(4, standbyCount, 1).startCluster();
     SplittableRandom random = cluster.simulation.createRandom();
     for (int cut = 0; cut < 20; cut++) {
@@ -28,7 +28,7 @@ final class RestartTest {
       restartAll(cluster);
       cluster.waitForCluster(2_000);
     }
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @ParameterizedTest
@@ -44,7 +44,7 @@ final class RestartTest {
       assertThat(cluster.getHost(0).log.getStatus().epoch())
           .isEqualTo(cluster.getLatestRoster().getEpoch());
     }
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -85,7 +85,8 @@ final class RestartTest {
 
   @ParameterizedTest
   @CsvSource({"1,false", "1,true", "3,false", "3,true"})
-  void domainWithOldOrEmptyDisksRejoinsARunningLogWithoutTwins(int standbyCount, boolean erased) {
+  void domainWithOldOrEmptyDisksRejoinsARunningLogWithoutEquivocating(
+      int standbyCount, boolean erased) {
     LogCluster cluster = new LogCluster(4, standbyCount, 6).startCluster();
     List<SimulatedHost> machines = cluster.simulation.getHostsOfDomain(0);
     for (int ageMs : new int[] {30, 300, 9_000}) {
@@ -102,7 +103,7 @@ final class RestartTest {
       machines.forEach(SimulatedHost::restart);
       cluster.waitForCluster(2_000);
     }
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 
   @Test
@@ -144,6 +145,6 @@ final class RestartTest {
     cluster.getMachine(0).restart();
 
     cluster.waitForCluster(2_000);
-    assertThat(cluster.oracle.twinCount).isZero();
+    assertThat(cluster.oracle.equivocationCount).isZero();
   }
 }

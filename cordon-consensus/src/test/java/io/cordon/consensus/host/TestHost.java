@@ -107,7 +107,7 @@ final class TestHost implements EventHandler, LogApplication {
     summary.putLong(commit.logTimeMs());
     for (Commit.Block block : commit.blocks()) {
       summary.putLong(block.round() << 8 | block.domain()).putLong(block.timestampMs());
-      summary.putLong(block.twin() ? -1 : block.payload().size());
+      summary.putLong(block.equivocation() ? -1 : block.payload().size());
     }
     historyDigest =
         Digests.computeDigest(Purpose.HISTORY, historyDigest, ByteString.copyFrom(summary.array()));

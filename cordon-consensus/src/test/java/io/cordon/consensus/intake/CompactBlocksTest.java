@@ -66,10 +66,11 @@ final class CompactBlocksTest implements BlockIntake.Listener {
   }
 
   @Test
-  void blockWithATwinParentIsRequestedOnceAndNotAccepted() throws InvalidMessageException {
+  void blockWithAConflictingParentIsRequestedOnceAndNotAccepted() throws InvalidMessageException {
     offerCompact(firstRound);
-    Block twin = blocks.createBlock(1, 3, List.of());
-    Block child = blocks.createBlock(2, 1, List.of(firstRound.get(1), firstRound.get(2), twin));
+    Block conflicting = blocks.createBlock(1, 3, List.of());
+    Block child =
+        blocks.createBlock(2, 1, List.of(firstRound.get(1), firstRound.get(2), conflicting));
 
     offerCompact(List.of(child));
 
@@ -117,7 +118,7 @@ final class CompactBlocksTest implements BlockIntake.Listener {
   }
 
   @Test
-  void blockIsSentWholeIfAParentHasATwin() throws InvalidMessageException {
+  void blockIsSentWholeIfAParentHasAConflictingBlock() throws InvalidMessageException {
     offerCompact(firstRound);
     Block child = blocks.createBlock(2, 0, firstRound);
     assertThat(CompactBlocks.isRestorable(dag, child)).isTrue();

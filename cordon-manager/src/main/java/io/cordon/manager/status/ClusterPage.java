@@ -146,7 +146,7 @@ final class ClusterPage {
     html.addSection(
         "Purgatory",
         List.of("Since (UTC)", "Host", "Domain", "Until (UTC)"),
-        overview.standing().getPurgatoryList().stream()
+        overview.globalState().getPurgatoryList().stream()
             .map(
                 entry ->
                     List.of(

@@ -30,7 +30,7 @@ final class DetailPages {
     Host host = model.roster.getHost(index);
     List<List<?>> properties = new ArrayList<>();
     properties.add(List.of("State", model.getHostState(index)));
-    model.overview.standing().getPurgatoryList().stream()
+    model.overview.globalState().getPurgatoryList().stream()
         .filter(entry -> entry.getHost() == index)
         .forEach(entry -> properties.add(List.of("Until (UTC)", model.formatPurgatoryEnd(entry))));
     properties.add(List.of("Domain", model.getDomainName(index)));

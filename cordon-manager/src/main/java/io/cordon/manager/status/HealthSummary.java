@@ -96,11 +96,11 @@ final class HealthSummary {
           Severity.DEGRADED,
           "Further domain failures that the log tolerates: " + toleratedCount + "." + missing);
     }
-    if (overview.standing().getTimeUnconfirmed()) {
+    if (overview.globalState().getTimeUnconfirmed()) {
       addFinding(
           Severity.NOT_SERVING, "Objects refuse requests: " + Limits.UNCONFIRMED_TIME_REASON);
     }
-    if (overview.standing().getExclusionAlarm()) {
+    if (overview.globalState().getExclusionAlarm()) {
       addFinding(
           Severity.DEGRADED,
           "Alarm: automatic exclusions are at their limit, and a further one is proven.");

@@ -34,9 +34,9 @@ final class PageModel {
     }
     hostStates = new String[roster.getHostCount()];
     Arrays.fill(hostStates, "active");
-    overview.standing().getDownHostsList().forEach(host -> hostStates[host] = "down");
-    overview.standing().getDrainingHostsList().forEach(host -> hostStates[host] = "draining");
-    overview.standing().getPurgatoryList().forEach(e -> hostStates[e.getHost()] = "purgatory");
+    overview.globalState().getDownHostsList().forEach(host -> hostStates[host] = "down");
+    overview.globalState().getDrainingHostsList().forEach(host -> hostStates[host] = "draining");
+    overview.globalState().getPurgatoryList().forEach(e -> hostStates[e.getHost()] = "purgatory");
   }
 
   static String formatTime(long timeMs) {
@@ -56,7 +56,7 @@ final class PageModel {
     return view.getMembersList().stream()
             .filter(
                 member -> !overview.missingDomains().contains(roster.getDomainOf(member.getHost())))
-            .filter(member -> !overview.standing().getDownHostsList().contains(member.getHost()))
+            .filter(member -> !overview.globalState().getDownHostsList().contains(member.getHost()))
             .count()
         >= Views.getQuorum(view);
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
 import java.util.List;
@@ -44,7 +44,7 @@ class DetailPagesTest {
     ClusterOverview overview =
         new ClusterOverview(
             TestCluster.newBuilder().setDomains(7, 1).build().getRoster(),
-            Standing.getDefaultInstance(),
+            GlobalState.getDefaultInstance(),
             List.of(group),
             status.build(),
             /* commitAgeMs= */ 20,

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Seven domains, and one group in the first five. */
 class HealthSummaryTest {
-  private final Standing.Builder standing = Standing.newBuilder();
+  private final GlobalState.Builder globalState = GlobalState.newBuilder();
   private int hostsPerDomain = 1;
   private boolean inGracePeriod;
 
@@ -26,7 +26,7 @@ class HealthSummaryTest {
   void unreachableMembersDoNotCountTowardAQuorum() {
     assertThat(renderPage(List.of(0), 0)).contains(">Serving. ", "0 without a quorum");
     assertThat(renderPage(List.of(0, 1), 0)).contains(">Not serving. ", "1 without a quorum");
-    standing.addDownHosts(1);
+    globalState.addDownHosts(1);
     assertThat(renderPage(List.of(0), 0)).contains(">Not serving. ", "1 without a quorum");
   }
 
@@ -43,7 +43,7 @@ class HealthSummaryTest {
 
   @Test
   void unconfirmedTimeIsAnOutage() {
-    standing.setTimeUnconfirmed(true);
+    globalState.setTimeUnconfirmed(true);
     assertThat(renderPage(List.of(), 0)).contains(">Not serving. ");
   }
 
@@ -64,7 +64,7 @@ class HealthSummaryTest {
     ClusterOverview overview =
         new ClusterOverview(
             TestCluster.newBuilder().setDomains(7, hostsPerDomain).build().getRoster(),
-            standing.build(),
+            globalState.build(),
             List.of(Group.newBuilder().setView(view).build()),
             HostStatus.getDefaultInstance(),
             /* commitAgeMs= */ 20,

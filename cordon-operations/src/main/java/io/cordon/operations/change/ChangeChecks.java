@@ -208,7 +208,7 @@ public record ChangeChecks(boolean force) {
     return new ChangeContext(
         cluster.getParameters(),
         roster,
-        state.getStanding(),
+        state.getGlobalState(),
         new ChangeContext.ClientStatus(
             cluster.getGenesis().getClientsList(),
             List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),

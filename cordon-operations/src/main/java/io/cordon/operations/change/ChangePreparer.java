@@ -32,7 +32,7 @@ public record ChangePreparer(
         new ChangeReader.CurrentState(
             cluster.getObjectCount(),
             history.state().getRoster(),
-            history.state().getStanding(),
+            history.state().getGlobalState(),
             history.listClients(cluster.getGenesis()));
     // After a downtime, log time is behind until operators confirm the clocks.
     long nowMs = Math.max(history.state().getLogTimeMs(), System.currentTimeMillis());
@@ -42,7 +42,7 @@ public record ChangePreparer(
             .setAllowStall(options.allowsStall())
             .addAllAllowLossOfObjects(options.allowedLossObjects())
             .build();
-    change = PreviousRetention.addToChange(change, current.standing(), catalog, checks.force());
+    change = PreviousRetention.addToChange(change, current.globalState(), catalog, checks.force());
     checks.checkChanges(client, history, ChangeParts.splitChange(change), progress);
     if (keys != null) {
       progress.accept("New keys in " + keys.getDirectory() + ": " + keys.writeNewKeys() + ".");

@@ -75,7 +75,7 @@ public record ChangeSubmitter(
         history.checkSequence(part.getChange());
         remainingParts.add(
             ChangeSignatures.indexSignatures(
-                cluster, history.state().getStanding().getOperators(), part));
+                cluster, history.state().getGlobalState().getOperators(), part));
       } else if (!record.getOperatorChange().getError().isEmpty()
           || ++appliedCount == parts.size()) {
         throw new IOException(describeReplay(record));

@@ -3,10 +3,10 @@ package io.cordon.operations.change;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.ServiceVersion;
-import io.cordon.protocol.proto.Standing;
 import java.util.Optional;
 
 /** Tells the log, which runs no service code, what the replaced service version has deleted. */
@@ -19,11 +19,14 @@ final class PreviousRetention {
    * @param isOptional whether to leave it out if {@code services} lacks the active version
    */
   static OperatorChange addToChange(
-      OperatorChange change, Standing standing, ServiceResolver services, boolean isOptional) {
+      OperatorChange change,
+      GlobalState globalState,
+      ServiceResolver services,
+      boolean isOptional) {
     if (change.getActionsList().stream().noneMatch(OperatorAction::hasSetService)) {
       return change;
     }
-    Optional<Long> activeMs = findRetentionMs(standing.getService(), services);
+    Optional<Long> activeMs = findRetentionMs(globalState.getService(), services);
     if (activeMs.isPresent()) {
       return change.toBuilder().setPreviousRetentionMs(activeMs.get()).build();
     }
@@ -32,7 +35,7 @@ final class PreviousRetention {
     }
     throw new IllegalArgumentException(
         "set_service needs the active version as --service-jar, with SHA-256 %s; with --force instead, a longer retention can revive deleted entries"
-            .formatted(Digests.formatHex(standing.getService().getJarDigest())));
+            .formatted(Digests.formatHex(globalState.getService().getJarDigest())));
   }
 
   private static Optional<Long> findRetentionMs(ServiceVersion version, ServiceResolver services) {

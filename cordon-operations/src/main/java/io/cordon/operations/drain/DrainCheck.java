@@ -3,8 +3,8 @@ package io.cordon.operations.drain;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** Decides whether hosts can stop without purgatory, a smaller group or a stalled log. */
 record DrainCheck(
-    Roster roster, Standing standing, List<View> views, Map<Integer, HostStatus> statuses) {
+    Roster roster, GlobalState globalState, List<View> views, Map<Integer, HostStatus> statuses) {
   /** Returns nothing if {@code host} is safe to stop, even if all other draining hosts stop too. */
   List<String> listBlockers(int host) {
     String name = roster.getHost(host).getName();
@@ -23,7 +23,7 @@ record DrainCheck(
           "the log does not list "
               + name
               + " as draining yet"
-              + (standing.getDrainingHostsCount() == 0
+              + (globalState.getDrainingHostsCount() == 0
                   ? ""
                   : "; operator keys drain one domain at a time, host keys any number"));
     }
@@ -146,7 +146,7 @@ record DrainCheck(
   }
 
   private boolean isDraining(int host) {
-    return standing.getDrainingHostsList().contains(host);
+    return globalState.getDrainingHostsList().contains(host);
   }
 
   private HostStatus getStatus(int host) {

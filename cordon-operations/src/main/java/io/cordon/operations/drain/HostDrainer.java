@@ -101,18 +101,18 @@ public record HostDrainer(
       return new Blockers("the log is recording the instruction");
     }
     if (cancel) {
-      return Collections.disjoint(hosts, state.getStanding().getDrainingHostsList())
+      return Collections.disjoint(hosts, state.getGlobalState().getDrainingHostsList())
           ? new Blockers()
           : new Blockers("the log still lists the drain");
     }
     List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
     DrainCheck check =
         new DrainCheck(
-            state.getRoster(), state.getStanding(), views, client.queryHosts(QUERY_TIMEOUT_MS));
+            state.getRoster(), state.getGlobalState(), views, client.queryHosts(QUERY_TIMEOUT_MS));
     List<String> permanent = check.listPermanentBlockers(stoppingHosts);
     MissingCopies copies =
         new MissingCopies(
-            client.getCluster().getParameters(), state.getRoster(), state.getStanding(), views);
+            client.getCluster().getParameters(), state.getRoster(), state.getGlobalState(), views);
     return permanent.isEmpty()
         ? new Blockers(
             Stream.concat(

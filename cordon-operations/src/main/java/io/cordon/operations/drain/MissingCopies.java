@@ -3,17 +3,18 @@ package io.cordon.operations.drain;
 import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Parameters;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the objects that lack complete copies, and have a host on which the log can build one. */
-record MissingCopies(Parameters parameters, Roster roster, Standing standing, List<View> views) {
+record MissingCopies(
+    Parameters parameters, Roster roster, GlobalState globalState, List<View> views) {
   /** Returns nothing if no copy is left to wait for. */
   List<String> listBlockers() {
     BitSet freeDomains = findFreeDomains();
@@ -42,9 +43,9 @@ record MissingCopies(Parameters parameters, Roster roster, Standing standing, Li
       getLearners(view).getIncompleteHostsList().forEach(host -> loads[host]++);
     }
     BitSet unavailableHosts = new BitSet();
-    standing.getDownHostsList().forEach(unavailableHosts::set);
-    standing.getDrainingHostsList().forEach(unavailableHosts::set);
-    standing.getPurgatoryList().forEach(entry -> unavailableHosts.set(entry.getHost()));
+    globalState.getDownHostsList().forEach(unavailableHosts::set);
+    globalState.getDrainingHostsList().forEach(unavailableHosts::set);
+    globalState.getPurgatoryList().forEach(entry -> unavailableHosts.set(entry.getHost()));
     BitSet domains = new BitSet();
     for (int host = 0; host < loads.length; host++) {
       if (roster.isActiveHost(host)
@@ -65,8 +66,8 @@ record MissingCopies(Parameters parameters, Roster roster, Standing standing, Li
   }
 
   private ObjectLearners getLearners(View view) {
-    return view.getObject() < standing.getLearnersCount()
-        ? standing.getLearners(view.getObject())
+    return view.getObject() < globalState.getLearnersCount()
+        ? globalState.getLearners(view.getObject())
         : ObjectLearners.getDefaultInstance();
   }
 }

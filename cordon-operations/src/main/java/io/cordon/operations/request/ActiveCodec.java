@@ -99,7 +99,10 @@ public final class ActiveCodec {
 
   private void loadCodecs() {
     ServiceVersion version =
-        knownState.get().map(known -> known.getStanding().getService()).orElse(getGenesisVersion());
+        knownState
+            .get()
+            .map(known -> known.getGlobalState().getService())
+            .orElse(getGenesisVersion());
     // The active version can be a built-in revision that this release lacks.
     List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
     available.removeIf(codec -> codec.jarDigest().equals(version.getJarDigest()));
@@ -142,7 +145,7 @@ public final class ActiveCodec {
 
   private List<VersionedCodec> selectCodecs(VerifiedState state) {
     return codecsByJarDigest.getOrDefault(
-        state.getStanding().getService().getJarDigest(), List.of());
+        state.getGlobalState().getService().getJarDigest(), List.of());
   }
 
   private static List<VersionedCodec> orderCodecs(

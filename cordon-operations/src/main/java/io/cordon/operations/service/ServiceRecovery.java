@@ -52,7 +52,7 @@ public final class ServiceRecovery {
       throws IOException, InterruptedException {
     VerifiedState state = client.fetchStatus(TIMEOUT_MS);
     OperatorChange.Builder change =
-        OperatorChange.newBuilder().setSequence(state.getStanding().getOperatorSequence());
+        OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
     for (int object : objects) {
       change.addActionsBuilder().setAbandonHeights(prepareAbandonment(object));
     }

@@ -58,7 +58,8 @@ public final class ActivityFetcher implements AutoCloseable {
         new ActivityAggregator(
             state.getRoster(), new ActivityReports(parameters, chain::findClientName, reports));
     for (int object = 0; object < state.getObjectCount(); object++) {
-      aggregator.addObject(state.getView(object), Views.getLearners(state.getStanding(), object));
+      aggregator.addObject(
+          state.getView(object), Views.getLearners(state.getGlobalState(), object));
     }
     return aggregator.buildActivity();
   }

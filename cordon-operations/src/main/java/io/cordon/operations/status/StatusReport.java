@@ -16,13 +16,13 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Domain;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ final class StatusReport {
   private final ClusterIdentity cluster;
   private final @Nullable VerifiedState state;
   private final Roster roster;
-  private final Standing standing;
+  private final GlobalState globalState;
   private final Map<Integer, HostStatus> statuses;
   private final List<String> problems = new ArrayList<>();
 
@@ -52,7 +52,7 @@ final class StatusReport {
     this.state = state;
     this.statuses = statuses;
     roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
-    standing = state == null ? Standing.getDefaultInstance() : state.getStanding();
+    globalState = state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
   }
 
   /**
@@ -80,13 +80,13 @@ final class StatusReport {
           .put("commit_index", state.getStatement().getCommitIndex())
           .put("log_time_ms", state.getLogTimeMs())
           .put("state_age_ms", nowMs - state.getLogTimeMs())
-          .put("operator_sequence", standing.getOperatorSequence())
-          .put("exclusion_alarm", standing.getExclusionAlarm());
+          .put("operator_sequence", globalState.getOperatorSequence())
+          .put("exclusion_alarm", globalState.getExclusionAlarm());
       addConfiguration(report);
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {
           groups.add(describeGroup(state, object));
-          if (logRunning && !standing.getTimeUnconfirmed()) {
+          if (logRunning && !globalState.getTimeUnconfirmed()) {
             explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
           }
         }
@@ -94,7 +94,7 @@ final class StatusReport {
     }
     if (!logRunning) {
       problems.addFirst(explainStall());
-    } else if (standing.getTimeUnconfirmed()) {
+    } else if (globalState.getTimeUnconfirmed()) {
       problems.addFirst(Limits.UNCONFIRMED_TIME_REASON);
     }
     report.put("serving", problems.isEmpty()).set("problems", Json.convertToTree(problems));
@@ -113,15 +113,15 @@ final class StatusReport {
   private void addConfiguration(ObjectNode report) {
     report
         .putObject("service")
-        .put("name", standing.getService().getName())
-        .put("revision", standing.getService().getRevision())
-        .put("jar_sha256", Digests.formatHex(standing.getService().getJarDigest()));
+        .put("name", globalState.getService().getName())
+        .put("revision", globalState.getService().getRevision())
+        .put("jar_sha256", Digests.formatHex(globalState.getService().getJarDigest()));
     ArrayNode keys =
         report
             .putObject("operators")
-            .put("threshold", standing.getOperators().getThreshold())
+            .put("threshold", globalState.getOperators().getThreshold())
             .putArray("public_keys");
-    standing.getOperators().getPublicKeysList().forEach(key -> keys.add(key.toByteArray()));
+    globalState.getOperators().getPublicKeysList().forEach(key -> keys.add(key.toByteArray()));
   }
 
   private String explainStall() {
@@ -214,10 +214,10 @@ final class StatusReport {
     if (isInPurgatory(host)) {
       return "purgatory";
     }
-    if (standing.getDrainingHostsList().contains(host)) {
+    if (globalState.getDrainingHostsList().contains(host)) {
       return "draining";
     }
-    return standing.getDownHostsList().contains(host) ? "down" : "active";
+    return globalState.getDownHostsList().contains(host) ? "down" : "active";
   }
 
   private ObjectNode describeGroup(VerifiedState certified, int object) {
@@ -259,7 +259,7 @@ final class StatusReport {
   }
 
   private void addLearners(ObjectNode group, View view) {
-    ObjectLearners learners = Views.getLearners(standing, view.getObject());
+    ObjectLearners learners = Views.getLearners(globalState, view.getObject());
     int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
     int expectedCount =
         Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount());
@@ -313,7 +313,7 @@ final class StatusReport {
   }
 
   private void addPurgatory(ArrayNode purgatory) {
-    for (PurgatoryEntry entry : standing.getPurgatoryList()) {
+    for (PurgatoryEntry entry : globalState.getPurgatoryList()) {
       purgatory
           .addObject()
           .put("host", getHostName(entry.getHost()))
@@ -341,7 +341,7 @@ final class StatusReport {
   }
 
   private boolean isInPurgatory(int host) {
-    return standing.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
+    return globalState.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
   }
 
   private long countReplicas(int host) {

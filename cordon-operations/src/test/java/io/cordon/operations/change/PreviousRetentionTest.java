@@ -7,10 +7,10 @@ import com.google.protobuf.ByteString;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.ServiceVersion;
-import io.cordon.protocol.proto.Standing;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -22,8 +22,8 @@ class PreviousRetentionTest {
                   .setSetService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME)))
           .build();
 
-  private final Standing.Builder standing =
-      Standing.newBuilder()
+  private final GlobalState.Builder globalState =
+      GlobalState.newBuilder()
           .setService(ServiceVersion.newBuilder().setName(PrescriptionService.NAME));
 
   @Test
@@ -34,19 +34,22 @@ class PreviousRetentionTest {
 
   @Test
   void theActiveRetentionIsAdded() {
-    standing.getServiceBuilder().setRevision(1);
+    globalState.getServiceBuilder().setRevision(1);
     assertThat(prepareChange(false).getPreviousRetentionMs())
         .isEqualTo(Duration.ofDays(365).toMillis());
   }
 
   @Test
   void aMissingJarNeedsForce() {
-    standing.getServiceBuilder().setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
+    globalState
+        .getServiceBuilder()
+        .setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
     assertThatThrownBy(() -> prepareChange(false)).hasMessageContaining("--service-jar");
     assertThat(prepareChange(true)).isEqualTo(CHANGE);
   }
 
   private OperatorChange prepareChange(boolean force) {
-    return PreviousRetention.addToChange(CHANGE, standing.build(), new ServiceCatalog(null), force);
+    return PreviousRetention.addToChange(
+        CHANGE, globalState.build(), new ServiceCatalog(null), force);
   }
 }

@@ -10,12 +10,12 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +82,7 @@ class RunningCopyChecksTest {
         new ChangeContext(
             Limits.DEFAULT_PARAMETERS,
             roster,
-            Standing.getDefaultInstance(),
+            GlobalState.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(object),
             roster.getActiveDomains());

@@ -3,8 +3,8 @@ package io.cordon.operations.drain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import io.cordon.setup.ClusterSpec;
 import io.cordon.setup.GenesisBuilder;
@@ -74,16 +74,17 @@ class DrainCheckTest {
   private String listPermanentBlockers(Integer... hosts) {
     return String.join(
         "; ",
-        new DrainCheck(roster, Standing.getDefaultInstance(), List.of(view.build()), statuses)
+        new DrainCheck(roster, GlobalState.getDefaultInstance(), List.of(view.build()), statuses)
             .listPermanentBlockers(List.of(hosts)));
   }
 
   /** Returns the blockers of the first of {@code drainingHosts}. */
   private String listBlockers(Integer... drainingHosts) {
-    Standing standing = Standing.newBuilder().addAllDrainingHosts(List.of(drainingHosts)).build();
+    GlobalState globalState =
+        GlobalState.newBuilder().addAllDrainingHosts(List.of(drainingHosts)).build();
     return String.join(
         "; ",
-        new DrainCheck(roster, standing, List.of(view.build()), statuses)
+        new DrainCheck(roster, globalState, List.of(view.build()), statuses)
             .listBlockers(drainingHosts[0]));
   }
 }

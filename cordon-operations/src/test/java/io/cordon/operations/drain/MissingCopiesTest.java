@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ObjectLearners;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Five domains of two hosts. Four have a member, and host 8, which had the learner, drains. */
 class MissingCopiesTest {
-  private final Standing.Builder standing = Standing.newBuilder().addDrainingHosts(8);
-  private final ObjectLearners.Builder learners = standing.addLearnersBuilder();
+  private final GlobalState.Builder globalState = GlobalState.newBuilder().addDrainingHosts(8);
+  private final ObjectLearners.Builder learners = globalState.addLearnersBuilder();
 
   @Test
   void aDrainWaitsUntilTheNewLearnerIsPlacedAndComplete() {
@@ -28,7 +28,7 @@ class MissingCopiesTest {
   @Test
   void aDrainDoesNotWaitForALearnerThatNoHostCanTake() {
     assertThat(listBlockers(/* capacity= */ 1)).isEmpty();
-    standing.addDownHosts(9);
+    globalState.addDownHosts(9);
     assertThat(listBlockers(/* capacity= */ 2)).isEmpty();
   }
 
@@ -40,7 +40,7 @@ class MissingCopiesTest {
     return new MissingCopies(
             Limits.DEFAULT_PARAMETERS,
             new Roster(cluster.getGenesis().getMembership()),
-            standing.build(),
+            globalState.build(),
             List.of(view.build()))
         .listBlockers();
   }

@@ -28,6 +28,7 @@ public enum Purpose {
   CLUSTER_STATE,
   OBJECT_VIEWS,
   ORDER_HEAD,
+  /** The digest of a {@code GlobalState}. */
   STANDING,
   CLIENT_NAMES,
   HISTORY,

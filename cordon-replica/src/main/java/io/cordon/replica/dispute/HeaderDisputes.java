@@ -136,7 +136,7 @@ public final class HeaderDisputes {
     ResultHeader header = signed.getHeader();
     long height = header.getHeight();
     boolean orderProvable =
-        !Views.mayPrecedeRollback(context.clusterState.getStanding(), header.getView());
+        !Views.mayPrecedeRollback(context.clusterState.getGlobalState(), header.getView());
     if (ResultHeaders.isStartHeader(header)) {
       return null;
     } else if (Views.isFutureView(

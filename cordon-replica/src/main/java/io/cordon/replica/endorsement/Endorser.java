@@ -95,7 +95,7 @@ public final class Endorser {
   }
 
   public void applyUpdate(ClusterUpdate update) {
-    placementChanged |= update.hasMembership() || update.hasStanding();
+    placementChanged |= update.hasMembership() || update.hasGlobalState();
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       placementChanged |= groupUpdate.getPlacementChanged();
       if (groupUpdate.getPlacementChanged()) {

@@ -79,7 +79,7 @@ final class EndorserSelector {
 
   private boolean isSlow(int host) {
     return context.slowSigners.isSlow(host, context.getNowMs())
-        || context.clusterState.getStanding().getPurgatoryList().stream()
+        || context.clusterState.getGlobalState().getPurgatoryList().stream()
             .anyMatch(entry -> entry.getHost() == host);
   }
 

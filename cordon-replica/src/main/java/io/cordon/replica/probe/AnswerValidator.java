@@ -6,9 +6,9 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.Standing;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.VoteExemption;
 
@@ -39,10 +39,10 @@ final class AnswerValidator {
 
   /** Such a header is no evidence, and no height from {@code renumberedHeight} on has its view. */
   private boolean hasObsoleteView(SignedHeader header, long renumberedHeight) {
-    Standing standing = context.clusterState().getStanding();
+    GlobalState globalState = context.clusterState().getGlobalState();
     return header.getHeader().getHeight() >= renumberedHeight
-        && !standing.getTimeUnconfirmed()
-        && Views.mayPrecedeRollback(standing, header.getHeader().getView());
+        && !globalState.getTimeUnconfirmed()
+        && Views.mayPrecedeRollback(globalState, header.getHeader().getView());
   }
 
   boolean isValidExemption(ProbedBatch probed, VoteExemption exemption) {

@@ -31,7 +31,7 @@ public final class WitnessSelection {
     Roster roster = clusterState.getRoster();
     List<Integer> upHosts =
         removeUnlessAll(
-            roster.getActiveHosts(domain), clusterState.getStanding().getDownHostsList());
+            roster.getActiveHosts(domain), clusterState.getGlobalState().getDownHostsList());
     return removeUnlessAll(upHosts, roster.getStandbys(domain));
   }
 

@@ -201,7 +201,7 @@ final class BlockFiller extends ForwardingLogApplication {
     SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder();
     signed
         .getChangeBuilder()
-        .setSequence(attack.getView().getStanding().getOperatorSequence())
+        .setSequence(attack.getView().getGlobalState().getOperatorSequence())
         .addActionsBuilder()
         .setAddDomain("d".repeat(Limits.CHANGE_FRAGMENT_BYTES / 2));
     for (int index = 0;

@@ -15,14 +15,15 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
 
 /**
- * Sends half of the correct hosts a twin of each block, and each correct member its own variant of
- * each result header. The twins start later, so that both kinds of evidence arise.
+ * Sends half of the correct hosts a conflicting version of each block, and each correct member its
+ * own variant of each result header. The conflicting blocks start later, so that both kinds of
+ * evidence arise.
  */
 final class EquivocateBehavior implements Behavior {
-  private static final long TWIN_DELAY_MS = 1_500;
+  private static final long BLOCK_DELAY_MS = 1_500;
 
   private final AttackContext attack;
-  private long twinStartMs = Long.MAX_VALUE;
+  private long blockStartMs = Long.MAX_VALUE;
 
   EquivocateBehavior(AttackContext attack) {
     this.attack = attack;
@@ -31,16 +32,16 @@ final class EquivocateBehavior implements Behavior {
   @Override
   public void sendToPeer(int host, Channel channel, ByteString message, PeerMessageSink next) {
     long nowMs = attack.host().environment().getMonotonicTimeMs();
-    twinStartMs =
+    blockStartMs =
         Math.min(
-            twinStartMs,
+            blockStartMs,
             nowMs
-                + TWIN_DELAY_MS
+                + BLOCK_DELAY_MS
                     * (attack.coalition().countDomainsBelow(attack.host().domain()) % 2));
     if (channel == Channel.CONSENSUS
         && attack.isCorrectHost(host)
         && attack.getRandom().nextBoolean()
-        && nowMs >= twinStartMs) {
+        && nowMs >= blockStartMs) {
       next.acceptMessage(host, channel, replaceBlocks(message));
       return;
     }

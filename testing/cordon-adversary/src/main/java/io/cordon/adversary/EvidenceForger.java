@@ -54,7 +54,9 @@ final class EvidenceForger {
   /** Offers a forgery to {@code receiverCount} correct hosts; a state proof has the given size. */
   void offerForgery(int receiverCount, int proofBytes) {
     Evidence evidence =
-        attack.getRandom().nextInt(5) == 0 ? forgeTwinBlocks() : forgeHeaderEvidence(proofBytes);
+        attack.getRandom().nextInt(5) == 0
+            ? forgeConflictingBlocks()
+            : forgeHeaderEvidence(proofBytes);
     List<Integer> receivers =
         attack.drawElements(attack.listCorrectHosts(), receiverCount).stream()
             .filter(receiverFilter::test)
@@ -100,7 +102,7 @@ final class EvidenceForger {
   private Evidence forgeReportEvidence(int proofBytes) {
     List<BlockRecord> records = attack.drawElements(attack.observations().listCorrectReports(), 1);
     if (records.isEmpty()) {
-      return forgeTwinBlocks();
+      return forgeConflictingBlocks();
     }
     BlockRecord.Builder record = records.getFirst().toBuilder();
     if (attack.getRandom().nextBoolean()) {
@@ -126,7 +128,7 @@ final class EvidenceForger {
     return Evidence.newBuilder().setWrongExecution(execution).build();
   }
 
-  private Evidence forgeTwinBlocks() {
+  private Evidence forgeConflictingBlocks() {
     List<SignedBlockHeader> blocks =
         attack.drawElements(attack.observations().listCorrectBlocks(), Integer.MAX_VALUE);
     SignedBlockHeader first =
@@ -153,7 +155,7 @@ final class EvidenceForger {
                           ByteString.EMPTY))
                   .getSignedHeader();
         };
-    return EvidenceBuilders.buildTwinBlocks(first, second);
+    return EvidenceBuilders.buildConflictingBlocks(first, second);
   }
 
   private Evidence forgeHeaderEvidence(int proofBytes) {

@@ -52,7 +52,7 @@ final class RotateHostsBehavior implements Behavior {
       drainTimeMs = NOT_PROBED;
     }
     boolean draining =
-        attack.getView().getStanding().getDrainingHostsList().contains(attack.host().host());
+        attack.getView().getGlobalState().getDrainingHostsList().contains(attack.host().host());
     if (draining != (attack.getNowMs() >= drainTimeMs)) {
       SteerPlacementBehavior.toggleDraining(attack);
     }

@@ -28,7 +28,7 @@ final class SteerPlacementBehavior implements Behavior {
   /** Asks for the opposite of the host's current draining state. */
   static void toggleDraining(AttackContext attack) {
     int host = attack.host().host();
-    boolean draining = attack.getView().getStanding().getDrainingHostsList().contains(host);
+    boolean draining = attack.getView().getGlobalState().getDrainingHostsList().contains(host);
     attack.countAction("drain_requests", 1);
     attack.submitPayload(
         Payload.newBuilder()

@@ -129,7 +129,8 @@ public final class ReferenceLog {
     List<DomainBlock> blocks = new ArrayList<>();
     for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
       ByteString payload = queues.get(domain).takePayload(stateMachine);
-      blocks.add(new DomainBlock(domain, commitIndex, logTimeMs, /* twin= */ false, payload));
+      blocks.add(
+          new DomainBlock(domain, commitIndex, logTimeMs, /* equivocation= */ false, payload));
     }
     lastEffects = stateMachine.applyCommit(commitIndex, logTimeMs, blocks);
     int entryCount = 0;

@@ -94,6 +94,6 @@ public class BlockIntakeBenchmark extends BenchmarkDefaults implements BlockInta
 
   @Override
   public void onEquivocation(Block first, Block second) {
-    throw new IllegalStateException("block " + first.getKey() + " has a twin");
+    throw new IllegalStateException("block " + first.getKey() + " has a conflicting block");
   }
 }

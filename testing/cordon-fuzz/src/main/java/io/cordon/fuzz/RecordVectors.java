@@ -296,31 +296,31 @@ final class RecordVectors {
         "not an active host",
         samples.createExclusion(twoEpochs, samples.proveConflict(4), CORROBORATORS));
     addInvalid(
-        "twin block of a removed host",
+        "conflicting block of a removed host",
         "X5",
         "not an active host",
-        samples.createExclusion(twoEpochs, samples.proveTwins(4, -2), CORROBORATORS));
+        samples.createExclusion(twoEpochs, samples.proveEquivocation(4, -2), CORROBORATORS));
     addInvalid("empty evidence", "X4", "no kind", createExclusion(Evidence.getDefaultInstance()));
   }
 
   private void addEquivocationVectors() {
-    Evidence twins = samples.proveTwins(2, -2);
-    addValid("twin blocks", createExclusion(twins));
+    Evidence equivocation = samples.proveEquivocation(2, -2);
+    addValid("conflicting blocks", createExclusion(equivocation));
     addInvalid(
         "blocks of two boot ids",
         "T1",
         "not different",
-        createExclusion(samples.proveTwins(2, -3)));
+        createExclusion(samples.proveEquivocation(2, -3)));
     addInvalid(
         "block signer of another domain",
         "T2",
         "not in domain",
-        createExclusion(samples.proveTwins(5, -2)));
+        createExclusion(samples.proveEquivocation(5, -2)));
     editEvidence(
         "forged block",
         "T3",
         "is invalid",
-        twins,
+        equivocation,
         e -> e.getTwinBlocksBuilder().getSecondBuilder().setHost(3));
 
     Evidence conflict = samples.proveConflict(ACCUSED_HOST);

@@ -134,12 +134,12 @@ final class SampleRecords {
     return signer.signHeader(host, FIRST_REPLICA_ID + host, header.build());
   }
 
-  Evidence proveTwins(int secondHost, long secondBootId) {
+  Evidence proveEquivocation(int secondHost, long secondBootId) {
     SignedBlockHeader.Builder first = SignedBlockHeader.newBuilder().setHost(ACCUSED_HOST);
     first.getHeaderBuilder().setRound(300).setDomain(ACCUSED_DOMAIN).setBootId(-2);
     SignedBlockHeader.Builder second = first.build().toBuilder().setHost(secondHost);
     second.getHeaderBuilder().setContentDigest(OTHER_DIGEST).setBootId(secondBootId);
-    return EvidenceBuilders.buildTwinBlocks(
+    return EvidenceBuilders.buildConflictingBlocks(
         signer.signBlock(first.build()), signer.signBlock(second.build()));
   }
 

@@ -104,7 +104,11 @@ final class StateMachineTarget implements FuzzTarget {
         if (roster.isActiveDomain(block.domain())) {
           blocks.add(
               new DomainBlock(
-                  block.domain(), block.round(), block.timestampMs(), block.twin(), payload));
+                  block.domain(),
+                  block.round(),
+                  block.timestampMs(),
+                  block.equivocation(),
+                  payload));
         }
       }
       machine.applyCommit(commit.index(), commit.logTimeMs(), blocks);
@@ -157,7 +161,7 @@ final class StateMachineTarget implements FuzzTarget {
       SignedOperatorChange mutant, ClusterStateMachine machine) {
     OperatorChange change =
         mutant.getChange().toBuilder()
-            .setSequence(machine.createFullUpdate().getStanding().getOperatorSequence())
+            .setSequence(machine.createFullUpdate().getGlobalState().getOperatorSequence())
             .build();
     SignedOperatorChange.Builder signed = SignedOperatorChange.newBuilder().setChange(change);
     for (int index = 0; index < keys.getGenesis().getOperators().getThreshold(); index++) {

@@ -143,7 +143,7 @@ final class DurabilitySimulation {
   private void changeConfigs(int changeCount) {
     LocalClusterState state = simulation.getClusterState();
     for (int i = 0; i < changeCount; i++) {
-      long sequence = state.getStanding().getOperatorSequence();
+      long sequence = state.getGlobalState().getOperatorSequence();
       OperatorAction action = drawConfigChange((int) sequence);
       int attemptCount = 0;
       do {
@@ -151,7 +151,7 @@ final class DurabilitySimulation {
             attemptCount++ < MAX_CHANGE_ATTEMPTS, "operator change %d is not applied", sequence);
         simulation.faults.sendOperatorChange(action);
       } while (!simulation.cluster.runUntil(
-          () -> state.getStanding().getOperatorSequence() > sequence, 2_000));
+          () -> state.getGlobalState().getOperatorSequence() > sequence, 2_000));
     }
   }
 

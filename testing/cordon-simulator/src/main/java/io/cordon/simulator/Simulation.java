@@ -285,7 +285,7 @@ public final class Simulation {
    * operators confirm the time. They do so in no other case.
    */
   private void confirmTimeAfterWrongStart() {
-    if (getClusterState().getStanding().getTimeUnconfirmed()
+    if (getClusterState().getGlobalState().getTimeUnconfirmed()
         && listCommits().getFirst().logTimeMs()
             < Scheduler.START_WALL_TIME_MS - Limits.CLOCK_WARNING_OFFSET_MS) {
       faults.sendOperatorChange(

@@ -86,7 +86,7 @@ final class Trace {
             .formatted(
                 reference.getCommitIndex(),
                 reference.getActiveTimeMs(),
-                formatMessage(reference.getStanding())));
+                formatMessage(reference.getGlobalState())));
     for (int object = 0;
         object < cluster.getTestCluster().getGenesis().getObjectsCount();
         object++) {

@@ -78,7 +78,7 @@ class ClockFaultTest {
           setSkew(4, 0);
           simulation.runForMs(3_000);
           boolean needsConfirmation = downtimeMs > Limits.MAX_CLOCK_STEP_MS;
-          assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed())
+          assertThat(simulation.getClusterState().getGlobalState().getTimeUnconfirmed())
               .isEqualTo(needsConfirmation);
           if (needsConfirmation) {
             confirmTime();

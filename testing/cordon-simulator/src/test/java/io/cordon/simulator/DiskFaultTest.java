@@ -124,7 +124,7 @@ class DiskFaultTest {
           cluster.assertNoFailureSince(startMs);
           assertThat(cluster.sumCounter("page_errors")).isPositive().isEqualTo(errorCount);
           assertThat(cluster.sumCounter("replica_accusations")).isZero();
-          assertThat(cluster.simulation.getClusterState().getStanding().getPurgatoryList())
+          assertThat(cluster.simulation.getClusterState().getGlobalState().getPurgatoryList())
               .isEmpty();
         });
   }
@@ -171,7 +171,7 @@ class DiskFaultTest {
 
   private void assertUnchanged(List<Member> members) {
     assertThat(cluster.getGroup().getView().getMembersList()).isEqualTo(members);
-    assertThat(cluster.simulation.getClusterState().getStanding().getPurgatoryList()).isEmpty();
+    assertThat(cluster.simulation.getClusterState().getGlobalState().getPurgatoryList()).isEmpty();
     assertThat(cluster.sumCounter("replica_accusations")).isZero();
   }
 

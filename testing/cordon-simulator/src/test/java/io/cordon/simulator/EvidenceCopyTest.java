@@ -133,7 +133,7 @@ class EvidenceCopyTest {
           List.of(5, 6).forEach(simulation::compromiseDomain);
           simulation.runForMs(5_000);
           ByteString evidence =
-              EvidenceBuilders.buildTwinBlocks(signBlock(1), signBlock(2)).toByteString();
+              EvidenceBuilders.buildConflictingBlocks(signBlock(1), signBlock(2)).toByteString();
           for (int host : CORROBORATING_HOSTS) {
             RelayMessage.Builder message = RelayMessage.newBuilder();
             message

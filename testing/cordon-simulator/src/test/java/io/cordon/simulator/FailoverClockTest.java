@@ -108,9 +108,9 @@ class FailoverClockTest {
             IntStream.range(0, DOMAIN_COUNT).forEach(domain -> findValidator(domain).restart());
             simulation.runForMs(3_000);
           }
-          assertThat(simulation.getClusterState().getStanding().getRestartView()).isZero();
+          assertThat(simulation.getClusterState().getGlobalState().getRestartView()).isZero();
           restartCluster();
-          assertThat(simulation.getClusterState().getStanding().getRestartView()).isPositive();
+          assertThat(simulation.getClusterState().getGlobalState().getRestartView()).isPositive();
         });
   }
 
@@ -122,7 +122,7 @@ class FailoverClockTest {
         () -> {
           long logTimeMs = simulation.getClusterState().getLogTimeMs();
           restartCluster();
-          assertThat(simulation.getClusterState().getStanding().getRestartView())
+          assertThat(simulation.getClusterState().getGlobalState().getRestartView())
               .as("restart_view")
               .isGreaterThan(logTimeMs * Restarts.VIEWS_PER_MS);
         });
@@ -142,7 +142,7 @@ class FailoverClockTest {
               OperatorAction.newBuilder().setRemoveHost(hostName).build());
           simulation.runForMs(4_000);
           assertThat(simulation.getClusterState().getRoster().getEpoch()).isOne();
-          assertThat(simulation.getClusterState().getStanding().getRestartView()).isZero();
+          assertThat(simulation.getClusterState().getGlobalState().getRestartView()).isZero();
         });
   }
 
@@ -179,7 +179,7 @@ class FailoverClockTest {
             assertThat(findValidator(domain).getIndex()).isEqualTo(host);
           }
           assertThat(getLogTimeErrorMs()).isBetween(-1_000L, 1_000L);
-          assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed()).isFalse();
+          assertThat(simulation.getClusterState().getGlobalState().getTimeUnconfirmed()).isFalse();
         });
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Failures of similar systems, on whole nodes. The simulation checks its invariants throughout,
- * among them bounded tables, no twin signatures and receipts that respect real time.
+ * among them bounded tables, no conflicting signatures and receipts that respect real time.
  */
 class FailureCaseTest {
   static final Parameters PARAMETERS =
@@ -135,7 +135,7 @@ class FailureCaseTest {
           simulation.runForMs(5_000);
           assertThat(getStatus(host).getNotReadyReason()).contains("not writable");
           assertThat(replicasAtFailure).isNotEmpty().noneMatch(ReplicaStatus::getServing);
-          assertThat(simulation.getClusterState().getStanding().getPurgatoryList()).hasSize(1);
+          assertThat(simulation.getClusterState().getGlobalState().getPurgatoryList()).hasSize(1);
           host.setDiskFull(false);
         });
   }

@@ -43,7 +43,7 @@ class HolderRemovalTest {
 
   /** Stops {@code hosts} if the log accepts their removal. */
   private void tryRemoveHosts(List<SimulatedHost> hosts) {
-    long sequence = simulation.getClusterState().getStanding().getOperatorSequence();
+    long sequence = simulation.getClusterState().getGlobalState().getOperatorSequence();
     simulation.faults.sendOperatorChange(
         hosts.stream()
             .map(host -> getRoster().getHost(host.getIndex()).getName())
@@ -51,7 +51,7 @@ class HolderRemovalTest {
             .toArray(OperatorAction[]::new));
     cluster.waitUntil(
         "the change is recorded",
-        () -> simulation.getClusterState().getStanding().getOperatorSequence() > sequence,
+        () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > sequence,
         5_000);
     hosts.stream()
         .filter(host -> !getRoster().isActiveHost(host.getIndex()))

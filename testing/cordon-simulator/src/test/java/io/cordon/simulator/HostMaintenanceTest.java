@@ -144,13 +144,14 @@ class HostMaintenanceTest {
         () -> {
           SimulatedHost host = simulation.cluster.getHost(1);
           setDraining(host, true);
-          assertThat(simulation.getClusterState().getStanding().getDrainingHostsList())
+          assertThat(simulation.getClusterState().getGlobalState().getDrainingHostsList())
               .containsExactly(1);
 
           host.setDiskFull(true);
           setDraining(host, false);
           assertThat(getStatus(host).getNotReadyReason()).isNotEmpty();
-          assertThat(simulation.getClusterState().getStanding().getDrainingHostsList()).isEmpty();
+          assertThat(simulation.getClusterState().getGlobalState().getDrainingHostsList())
+              .isEmpty();
           host.setDiskFull(false);
         });
   }

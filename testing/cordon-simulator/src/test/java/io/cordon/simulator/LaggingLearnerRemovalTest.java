@@ -43,7 +43,7 @@ class LaggingLearnerRemovalTest {
             .toArray(OperatorAction[]::new));
     cluster.waitUntil(
         "the change is recorded",
-        () -> simulation.getClusterState().getStanding().getOperatorSequence() > 0,
+        () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > 0,
         5_000);
     hosts.stream()
         .filter(host -> !simulation.getClusterState().getRoster().isActiveHost(host.getIndex()))

@@ -145,7 +145,7 @@ class LearnerPlacementTest {
   }
 
   private static boolean isInPurgatory(RankedCluster cluster, int host) {
-    return cluster.simulation.getClusterState().getStanding().getPurgatoryList().stream()
+    return cluster.simulation.getClusterState().getGlobalState().getPurgatoryList().stream()
         .anyMatch(entry -> entry.getHost() == host);
   }
 

@@ -30,7 +30,7 @@ class MinorityClockTest {
           simulation.runForMs(2 * Limits.MAX_CLOCK_STEP_MS);
           hosts.forEach(SimulatedHost::restart);
           simulation.runForMs(8_000);
-          assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed()).isTrue();
+          assertThat(simulation.getClusterState().getGlobalState().getTimeUnconfirmed()).isTrue();
 
           long wallTimeMs = simulation.cluster.getScheduler().getWallTimeMs();
           simulation.faults.sendOperatorChange(
@@ -39,7 +39,7 @@ class MinorityClockTest {
 
           assertThat(simulation.getClusterState().getLogTimeMs() - wallTimeMs)
               .isBetween(0L, 3_000L);
-          assertThat(simulation.getClusterState().getStanding().getTimeUnconfirmed()).isFalse();
+          assertThat(simulation.getClusterState().getGlobalState().getTimeUnconfirmed()).isFalse();
         });
   }
 }

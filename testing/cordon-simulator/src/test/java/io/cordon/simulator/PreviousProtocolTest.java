@@ -28,7 +28,7 @@ class PreviousProtocolTest {
     FailureCaseTest.runUnderLoad(
         simulation,
         _ -> {
-          assertThat(simulation.getClusterState().getStanding().getProtocolVersion())
+          assertThat(simulation.getClusterState().getGlobalState().getProtocolVersion())
               .isEqualTo(Limits.MAX_PROTOCOL_VERSION);
           replaceMemberAndRestartCluster();
           replaceMemberAndRestartCluster();

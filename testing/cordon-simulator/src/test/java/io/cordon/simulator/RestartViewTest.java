@@ -32,7 +32,7 @@ final class RestartViewTest {
             simulation.cluster.getHost(3).restart();
             simulation.runForMs(3_030);
 
-            assertThat(simulation.getClusterState().getStanding().getRestartView())
+            assertThat(simulation.getClusterState().getGlobalState().getRestartView())
                 .as("restart_view")
                 .isGreaterThan(restartTimeMs * Restarts.VIEWS_PER_MS);
           }

@@ -43,7 +43,7 @@ class SlowDiskSanctionTest {
           simulation.runForMs(15_000);
 
           assertThat(StagedAttack.listMembers(simulation, 0)).doesNotContain(members.getLast());
-          assertThat(simulation.getClusterState().getStanding().getPurgatoryList())
+          assertThat(simulation.getClusterState().getGlobalState().getPurgatoryList())
               .as("hosts in purgatory")
               .extracting(PurgatoryEntry::getHost)
               .doesNotContain(slowHost.getIndex());

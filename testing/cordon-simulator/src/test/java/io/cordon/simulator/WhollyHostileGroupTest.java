@@ -42,7 +42,7 @@ class WhollyHostileGroupTest {
                   .toArray(OperatorAction[]::new));
           StagedAttack.waitUntil(
               simulation,
-              () -> simulation.getClusterState().getStanding().getOperatorSequence() > 0,
+              () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > 0,
               5_000);
 
           eraseMembersAndReadBack(simulation);

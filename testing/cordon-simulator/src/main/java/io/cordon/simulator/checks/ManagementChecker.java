@@ -61,12 +61,12 @@ final class ManagementChecker implements ReferenceLog.Listener {
     if (!effects.records().isEmpty()) {
       checkCapacity();
     }
-    if (!effects.records().isEmpty() || effects.update().hasStanding()) {
+    if (!effects.records().isEmpty() || effects.update().hasGlobalState()) {
       List<Integer> listedHosts =
-          state.getStanding().getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList();
+          state.getGlobalState().getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList();
       Invariant.NO_JOIN_IN_PURGATORY.checkCondition(
           purgatoryHosts.containsAll(listedHosts),
-          "the standing has hosts %s in purgatory, the history %s",
+          "the global state has hosts %s in purgatory, the history %s",
           listedHosts,
           purgatoryHosts);
     }

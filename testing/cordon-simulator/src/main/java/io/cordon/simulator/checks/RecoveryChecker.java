@@ -197,7 +197,7 @@ public final class RecoveryChecker {
   }
 
   private boolean isOutOfPurgatory(int host) {
-    return state.getStanding().getPurgatoryList().stream().noneMatch(e -> e.getHost() == host);
+    return state.getGlobalState().getPurgatoryList().stream().noneMatch(e -> e.getHost() == host);
   }
 
   /**

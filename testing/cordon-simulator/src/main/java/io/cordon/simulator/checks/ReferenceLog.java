@@ -154,7 +154,7 @@ public final class ReferenceLog {
                         b.domain(),
                         b.round(),
                         b.timestampMs(),
-                        b.twin(),
+                        b.equivocation(),
                         b.payload(),
                         b.signedHeader().getHeader().getBootId()))
             .toList();
@@ -198,7 +198,7 @@ public final class ReferenceLog {
                         block.domain(),
                         block.round(),
                         block.timestampMs(),
-                        block.twin(),
+                        block.equivocation(),
                         block.payload(),
                         block.signedHeader().toBuilder().clearHost().clearSignature().build(),
                         block.content()))

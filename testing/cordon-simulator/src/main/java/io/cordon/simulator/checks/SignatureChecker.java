@@ -58,9 +58,9 @@ final class SignatureChecker {
     if (known.contains(header)) {
       return;
     }
-    for (BlockHeader twin : known) {
-      boolean sameBootId = twin.getBootId() == header.getBootId();
-      Invariant.NO_TWIN_BLOCKS.checkCondition(
+    for (BlockHeader conflicting : known) {
+      boolean sameBootId = conflicting.getBootId() == header.getBootId();
+      Invariant.NO_CONFLICTING_BLOCKS.checkCondition(
           !sameBootId && domainLostState.test(header.getDomain()),
           "two blocks for %s, same boot id: %b",
           slot,

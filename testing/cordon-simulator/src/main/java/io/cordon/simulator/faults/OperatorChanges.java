@@ -46,7 +46,8 @@ final class OperatorChanges {
 
   ActiveFault signAndSendChange(LocalClusterState state, OperatorChange.Builder builder) {
     Roster roster = state.getRoster();
-    OperatorChange change = builder.setSequence(state.getStanding().getOperatorSequence()).build();
+    OperatorChange change =
+        builder.setSequence(state.getGlobalState().getOperatorSequence()).build();
     SignedOperatorChange signed = keys.signOperatorChange(change);
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster

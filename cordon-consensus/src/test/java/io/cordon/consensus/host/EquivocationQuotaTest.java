@@ -15,13 +15,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Nothing commits, and host 1 has used up the quota for twins that it gets from domain 0. Then a
- * block of domain 0 references one more twin of domain 3.
+ * Nothing commits, and host 1 has used up the quota for conflicting blocks that it gets from domain
+ * 0. Then a block of domain 0 references one more conflicting block of domain 3.
  */
-final class TwinQuotaTest {
+final class EquivocationQuotaTest {
   private final LogCluster cluster = LogCluster.createWithLargestBlocks(1).startCluster();
   private final List<Block> templates = new ArrayList<>();
-  private int twinCount;
+  private int equivocationCount;
 
   @BeforeEach
   void exhaustQuota() {
@@ -34,34 +34,34 @@ final class TwinQuotaTest {
     cluster.network.setLinkBlocked(1, 0, true);
     cluster.network.setLinkBlocked(1, 2, true);
     for (int i = 0; i < (35 << 20) / cluster.getMaxPayloadBytes(); i++) {
-      Block twin = createTwin(cluster.getMaxPayloadBytes());
-      sendBlock(0, 1, createUnacceptableChild(twin));
-      sendBlock(0, 1, twin);
+      Block conflicting = createConflictingBlock(cluster.getMaxPayloadBytes());
+      sendBlock(0, 1, createUnacceptableChild(conflicting));
+      sendBlock(0, 1, conflicting);
       cluster.runForMs(SuspendedBlocks.EXPIRY_MS / 20);
     }
     cluster.runForMs(SuspendedBlocks.EXPIRY_MS);
     cluster.network.removePartitions();
-    // Host 0 must not learn of the other twins, and host 1 must ask for what it lacks.
+    // Host 0 must not learn of the other conflicting blocks, and host 1 must ask for what it lacks.
     cluster.network.addFilter((sender, _, _, bytes) -> sender != 1 || !hasBlocks(bytes));
   }
 
   @Test
-  void smallTwinThatOnlyOneCorrectDomainHoldsIsAccepted() {
-    Block twin = createTwin(100);
+  void smallConflictingBlockThatOnlyOneCorrectDomainHoldsIsAccepted() {
+    Block conflicting = createConflictingBlock(100);
     cluster.crashDomain(2);
-    sendBlock(3, 0, twin);
+    sendBlock(3, 0, conflicting);
     cluster.runForMs(2);
     cluster.crashDomain(3);
     checkBlockOfDomain0Accepted();
   }
 
   @Test
-  void largeTwinThatAQuorumHoldsIsAccepted() {
-    Block twin = createTwin(cluster.getMaxPayloadBytes());
-    // Domain 3 holds other twins, so the test sends its confirmation.
-    ByteString answer = Behaviors.encodeHoldingAnswer(List.of(twin.getKey().toReference()));
-    sendBlock(3, 2, twin);
-    sendBlock(3, 0, twin);
+  void largeConflictingBlockThatAQuorumHoldsIsAccepted() {
+    Block conflicting = createConflictingBlock(cluster.getMaxPayloadBytes());
+    // Domain 3 holds other conflicting blocks, so the test sends its confirmation.
+    ByteString answer = Behaviors.encodeHoldingAnswer(List.of(conflicting.getKey().toReference()));
+    sendBlock(3, 2, conflicting);
+    sendBlock(3, 0, conflicting);
     cluster.runForMs(5);
     cluster.injectMessage(3, 0, Channel.CONSENSUS, answer);
     checkBlockOfDomain0Accepted();
@@ -80,27 +80,27 @@ final class TwinQuotaTest {
     return Messages.parseTrusted(ConsensusMessage.parser(), bytes).hasBlocks();
   }
 
-  private Block createTwin(int payloadBytes) {
+  private Block createConflictingBlock(int payloadBytes) {
     return Block.decodeTrusted(
         Behaviors.forgeBlock(
             cluster.keys,
             templates.getFirst(),
             (_, content) ->
                 content
-                    .setTimestampMs(++twinCount)
+                    .setTimestampMs(++equivocationCount)
                     .setPayload(ByteString.copyFrom(new byte[payloadBytes]))));
   }
 
-  /** Returns a block that needs {@code twin}, and invented parents. */
-  private Block createUnacceptableChild(Block twin) {
+  /** Returns a block that needs {@code conflicting}, and invented parents. */
+  private Block createUnacceptableChild(Block conflicting) {
     ByteString ids = ByteString.copyFrom(new byte[3 * Digests.DIGEST_BYTES]);
     return Block.decodeTrusted(
         Behaviors.forgeParents(
             cluster.keys,
             templates.getFirst(),
-            ids.concat(twin.getKey().id()),
+            ids.concat(conflicting.getKey().id()),
             (header, content) -> {
-              header.setRound(twin.getRound() + 1);
+              header.setRound(conflicting.getRound() + 1);
               content.clearParentAges().addAllParentAges(List.of(1, 1, 1, 1));
             }));
   }
