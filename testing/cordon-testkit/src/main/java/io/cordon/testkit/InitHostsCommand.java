@@ -95,6 +95,7 @@ final class InitHostsCommand implements Callable<Integer> {
               replicaCounts,
               preload.population().pharmacyCount());
       spec.setEndpoints((domain, host) -> endpoints.get(domain * hostsPerDomain + host))
+          .addMaintenanceClients()
           .setInitialStateRoots(preload.parseStateRoots())
           .setPinnedDomains(pinnedDomains)
           .setParameters(
