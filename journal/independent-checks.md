@@ -171,3 +171,9 @@ Only 12 of the scripts for the bugs of 0.2.0 ran to a verdict or a timeout. Five
 Two could not set up their fault, a spare and a reused copy, and the cause was not investigated. Data of 0.1.0 and 0.2.0, PostgreSQL and the content of an archive's restore were not checked.
 
 Wrong guess: the first test versions of find 13 passed. Their hostile members still served transfers, and the test failed once they served none.
+
+## Separate machines
+
+**The question, written before the run:** do the promises hold when each host has its own kernel, disk, clock and network link? Processes on one machine share a clock, restart
+on borrowed cores and see no delay. So no run above shows a power loss, an old or empty disk, or a one-way partition across three sites that are 30 ms apart, with default parameters and unsaturated hosts.
+The smallest cluster that answers it has 18 domains (f = 5, so that every object needs learners), one of them with three standbys in each site: 24 one-core hosts and one load machine.
