@@ -12,7 +12,6 @@ import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
-import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.StateProof;
@@ -27,9 +26,6 @@ import java.util.stream.Stream;
 public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
   private static final int DELTA_FORMAT_VERSION = 2;
 
-  /** Up to this size of its complete memberships, a proof keeps the format that 0.2.0 reads. */
-  private static final long MAX_COMPLETE_EPOCH_BYTES = 1 << 20;
-
   /**
    * Verifies a standby's reply, which may omit the epochs of {@code known}. The snapshot's proof
    * has all epochs, and no unused attestation.
@@ -37,15 +33,7 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
   static CertifiedSnapshot verifyProof(EpochChain known, StateProof proof)
       throws InvalidMessageException {
     EpochChain chain = known.extendChain(proof.getEpochsList());
-    long epochBytes = chain.getChanges().stream().mapToLong(EpochChange::getSerializedSize).sum();
-    return verifyState(
-        chain,
-        proof.toBuilder()
-            .setFormatVersion(
-                epochBytes > MAX_COMPLETE_EPOCH_BYTES
-                    ? DELTA_FORMAT_VERSION
-                    : Limits.STATE_PROOF_FORMAT_VERSION)
-            .build());
+    return verifyState(chain, proof.toBuilder().setFormatVersion(DELTA_FORMAT_VERSION).build());
   }
 
   /** Returns the snapshot with the canonical proof: its epochs are those of {@code chain}. */

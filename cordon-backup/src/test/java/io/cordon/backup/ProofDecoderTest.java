@@ -28,10 +28,11 @@ class ProofDecoderTest {
   }
 
   @Test
-  void shortChainKeepsFormatVersionOne() throws InvalidMessageException {
-    StateProof proof = createProof(3);
-    assertThat(proof.getFormatVersion()).isEqualTo(1);
-    assertThat(decoder.decodeProof(proof.toByteString()).proof().getEpochsCount()).isEqualTo(3);
+  void proofOfFormatVersionOneIsDecoded() throws InvalidMessageException {
+    StateProof.Builder proof = createProof(3).toBuilder().setFormatVersion(1).clearEpochDeltas();
+    proof.addAllEpochs(authority.certifyState(3).getEpochsList());
+    assertThat(decoder.decodeProof(proof.build().toByteString()).proof().getEpochsCount())
+        .isEqualTo(3);
   }
 
   @Test

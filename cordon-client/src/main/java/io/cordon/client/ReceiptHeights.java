@@ -269,13 +269,6 @@ public final class ReceiptHeights {
    */
   private static Optional<List<ByteString>> findSignedResults(
       Member member, ReplicaStatus copy, long height) {
-    if (!copy.hasSigningRecord()) {
-      // Release 0.2.0 knows only the results of its running process.
-      return isCovered(copy.getFirstOriginalHeight(), height)
-          ? findPresentResults(copy, height)
-          : Optional.empty();
-    }
-
     SigningRecord record = copy.getSigningRecord();
     if (!isCovered(record.getFirstHeight(), height)
         || !record.getReplicaIdsList().contains(member.getReplicaId())) {

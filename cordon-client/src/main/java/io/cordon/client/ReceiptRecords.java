@@ -205,7 +205,7 @@ public final class ReceiptRecords {
     }
   }
 
-  /** A receipt without endorsements keeps version 2, which verifiers of release 0.2.0 read. */
+  /** The version states how many domains signed, which the verifiers check. */
   private static int selectFormatVersion(Receipt receipt, Roster roster) {
     if (receipt.getEndorsementsCount() == 0) {
       return 2;

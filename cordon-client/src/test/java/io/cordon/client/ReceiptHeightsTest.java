@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.SigningFence;
+import io.cordon.protocol.proto.SigningRecord;
 import io.cordon.protocol.proto.View;
 import java.util.HashMap;
 import java.util.Map;
@@ -93,7 +94,7 @@ class ReceiptHeightsTest {
       view.addMembersBuilder().setHost(host);
       ReplicaStatus.Builder status =
           ReplicaStatus.newBuilder()
-              .setFirstOriginalHeight(1)
+              .setSigningRecord(createSigningRecord(word))
               .setFence(SigningFence.getDefaultInstance())
               .setPhase("faulted")
               .setExecutedHeight(word.length());
@@ -133,7 +134,7 @@ class ReceiptHeightsTest {
       view.addMembersBuilder().setHost(host);
       ReplicaStatus.Builder status =
           ReplicaStatus.newBuilder()
-              .setFirstOriginalHeight(1)
+              .setSigningRecord(createSigningRecord("a"))
               .setPhase("faulted")
               .setExecutedHeight(1);
       if (!word.equals("-")) {
@@ -171,7 +172,7 @@ class ReceiptHeightsTest {
       HostStatus.Builder status = HostStatus.newBuilder();
       status
           .addReplicasBuilder()
-          .setFirstOriginalHeight(1)
+          .setSigningRecord(createSigningRecord("a"))
           .setPhase("faulted")
           .setExecutedHeight(1);
       if (host < 4 + fencedCount) {
@@ -192,7 +193,7 @@ class ReceiptHeightsTest {
   @Test
   void aCertifiedHeightIsKeptIfTheRemainingMembersAreFaultedBelowIt() {
     ReplicaStatus.Builder copy =
-        ReplicaStatus.newBuilder().setFirstOriginalHeight(1).setPhase("faulted");
+        ReplicaStatus.newBuilder().setSigningRecord(createSigningRecord("")).setPhase("faulted");
     copy.getFenceBuilder().setCertifiedHeight(2);
 
     assertThat(findFirstAbandonedHeight(copy)).isEqualTo(3);
@@ -234,7 +235,7 @@ class ReceiptHeightsTest {
       String results, long expectedFirstHeight) {
     ReplicaStatus.Builder copy =
         ReplicaStatus.newBuilder()
-            .setFirstOriginalHeight(1)
+            .setSigningRecord(createSigningRecord("abc"))
             .setFence(SigningFence.getDefaultInstance())
             .setExecutedHeight(HEAD_HEIGHT);
     "abc".chars().forEach(result -> copy.addResultDigests(Digests.encodeLong(result)));
@@ -262,6 +263,19 @@ class ReceiptHeightsTest {
                     createRoster(7), createOrder(view), statuses, Assumption.TRUSTED_MEMBERS)
                 .getFirstHeight())
         .isEqualTo(expectedFirstHeight);
+  }
+
+  /** Each character of {@code results} is a signed result, from height 1. */
+  private static SigningRecord createSigningRecord(String results) {
+    SigningRecord.Builder record = SigningRecord.newBuilder().addReplicaIds(0).setFirstHeight(1);
+    for (int index = 0; index < results.length(); index++) {
+      record
+          .addHeightsBuilder()
+          .addSignedDigests(Digests.encodeLong(results.charAt(index)))
+          .getEntryBuilder()
+          .setHeight(index + 1);
+    }
+    return record.build();
   }
 
   private static long findFirstAbandonedHeight(ReplicaStatus.Builder onlyCopy) {

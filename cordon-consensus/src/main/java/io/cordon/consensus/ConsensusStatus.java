@@ -16,7 +16,6 @@ public record ConsensusStatus(
     Role role,
     long epoch,
     long round,
-    long commitIndex,
     long logTimeMs,
     String stallReason,
     long silenceThresholdMs,

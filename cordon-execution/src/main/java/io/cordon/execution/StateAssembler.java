@@ -29,10 +29,6 @@ public final class StateAssembler {
     }
   }
 
-  public boolean hasChunk(int index) {
-    return addedIndexes.contains(index);
-  }
-
   /** Returns 1 until the first chunk tells the count. */
   public int getChunkCount() {
     return chunkCount;

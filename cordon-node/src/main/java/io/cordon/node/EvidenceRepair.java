@@ -10,7 +10,6 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.crypto.Digests;
@@ -58,7 +57,6 @@ final class EvidenceRepair {
   private final Environment environment;
   private final RecordVerifier verifier;
   private final Storage storage;
-  private final LocalClusterState clusterState;
   private final Standby standby;
   private final EvidenceRelay relay;
   private final SourceLimiter byteLimiter = new SourceLimiter(BYTES_PER_SECOND_PER_DOMAIN);
@@ -78,12 +76,7 @@ final class EvidenceRepair {
   private int indexedChangeCount;
 
   EvidenceRepair(
-      HostContext context,
-      LocalClusterState clusterState,
-      Standby standby,
-      EvidenceRelay relay,
-      ServiceResolver services) {
-    this.clusterState = clusterState;
+      HostContext context, Standby standby, EvidenceRelay relay, ServiceResolver services) {
     this.environment = context.environment();
     this.verifier = new RecordVerifier(context.cluster(), services);
     this.storage = environment.getSnapshotStorage();

@@ -100,7 +100,7 @@ public final class Node implements EventHandler {
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
     configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
-    evidenceRepair = new EvidenceRepair(context, clusterState, standby, relay, services);
+    evidenceRepair = new EvidenceRepair(context, standby, relay, services);
     rebuild =
         new RebuildMonitor(
             context,
@@ -296,9 +296,7 @@ public final class Node implements EventHandler {
     }
     if (standby.isUpgradePending()) {
       return "the log has not activated protocol version %d yet, which needs this release in %d domains"
-          .formatted(
-              Limits.MAX_PROTOCOL_VERSION,
-              standby.getRoster().getActiveDomains().size() - standby.getRoster().getMaxFaulty());
+          .formatted(Limits.MAX_PROTOCOL_VERSION, standby.getRoster().getQuorum());
     }
     if (!context.environment().getLogStorage().isWritable()) {
       return "the log storage is not writable";

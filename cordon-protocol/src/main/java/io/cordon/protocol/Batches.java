@@ -3,6 +3,7 @@ package io.cordon.protocol;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.Vote;
 import java.util.List;
@@ -11,12 +12,14 @@ import java.util.List;
 public final class Batches {
   private Batches() {}
 
-  /**
-   * Returns whether a batch with this expiry waits briefly, after its quorum, for the votes that
-   * make its entry authenticated. The proposer chooses by the lowest bit, which every vote carries.
-   */
-  public static boolean awaitsAllVotes(long expiryMs) {
-    return (expiryMs & 1) != 0;
+  /** Twice the batch lifetime, for proposers that estimate log time with their own clock. */
+  public static long getMaxExpiryDistanceMs(Parameters parameters) {
+    return 2L * parameters.getBatchLifetimeMs();
+  }
+
+  /** Returns whether a host may vote for, and the log may order, a batch at {@code logTimeMs}. */
+  public static boolean isValidExpiry(long expiryMs, long logTimeMs, Parameters parameters) {
+    return expiryMs >= logTimeMs && expiryMs <= logTimeMs + getMaxExpiryDistanceMs(parameters);
   }
 
   /**

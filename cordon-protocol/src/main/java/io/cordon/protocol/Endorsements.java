@@ -43,13 +43,18 @@ public final class Endorsements {
     return Math.min(roster.getMaxFaulty() + 2, roster.getActiveDomains().size());
   }
 
+  /** Returns the replica id in an endorser's statements: {@code object}, which no replica has. */
+  public static long getEndorserId(int object) {
+    return object;
+  }
+
   /**
-   * Returns an endorser's report of a checkpoint. Its replica_id is the object's index, which no
-   * replica has. It covers one height, and so is true whatever the earlier heights were.
+   * Returns an endorser's report of a checkpoint. It covers one height, and so is true whatever the
+   * earlier heights were.
    */
   public static CheckpointReport createReport(ResultHeader header) {
     return CheckpointReport.newBuilder()
-        .setReplicaId(header.getObject())
+        .setReplicaId(getEndorserId(header.getObject()))
         .setHeight(header.getHeight())
         .setOrderHash(header.getOrderHash())
         .setStateRoot(header.getStateRoot())
@@ -76,7 +81,7 @@ public final class Endorsements {
   /** Returns the statement that {@code host} does not store the batch of the group's query. */
   public static MissingBatch createQueryAnswer(Group group, int host) {
     return MissingBatch.newBuilder()
-        .setReplicaId(group.getView().getObject())
+        .setReplicaId(getEndorserId(group.getView().getObject()))
         .setHeight(group.getLostBatchQuery().getHeight())
         .setExpiryMs(group.getLostBatchQuery().getExpiryMs())
         .setEndorserHost(host)

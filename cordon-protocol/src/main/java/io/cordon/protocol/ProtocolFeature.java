@@ -17,8 +17,6 @@ public enum ProtocolFeature {
   LOST_BATCH_QUERIES(3),
   /** The content of earlier execution configurations is bounded. */
   BOUNDED_CONFIGS(3),
-  /** Operator changes state the previous retention and a jar's containment version. */
-  SERVICE_CHANGE_FIELDS(3),
   /** A change that removes hosts is refused if it would lose an object, unless it allows that. */
   REMOVAL_CHECKS(3),
   /** A restore names its backup's height, and ignores trailing markers. */

@@ -384,8 +384,7 @@ final class Replica implements ExecutionPipeline.Listener {
     ReplicaStatus.Builder status =
         getStatus().toBuilder()
             .addAllResultDigests(listResultDigests())
-            .setSigningRecord(signedResults.createRecord(fence.getFirstOriginalHeight()))
-            .setFirstOriginalHeight(fence.getFirstOriginalHeight());
+            .setSigningRecord(signedResults.createRecord(fence.getFirstOriginalHeight()));
     fence.findDurableFence().ifPresent(status::setFence);
     return status.build();
   }

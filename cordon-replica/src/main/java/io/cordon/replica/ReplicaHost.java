@@ -330,7 +330,6 @@ public final class ReplicaHost {
     return localStates.listOffers(object);
   }
 
-  /** Returns one status for each local copy, retired ones included, in order of object. */
   public RequestSummary createRequestSummary() {
     return requestStatistics.createSummary();
   }
@@ -356,6 +355,7 @@ public final class ReplicaHost {
     return status.build();
   }
 
+  /** Returns one status for each local copy, retired ones included, in order of object. */
   public List<ReplicaStatus> getStatuses() {
     return replicas.listCopies().stream().map(Replica::getStatus).toList();
   }

@@ -136,7 +136,7 @@ final class RequestIntake {
     if (replica != null && !storedResults.admitsRequest(replica, call.request.getRequest())) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE,
-          "the object's stored results exceed their share of the host's memory");
+          "the object's stored results exceed their share of the host's disk space");
     }
     if (replica != null && replicas.lacksVersionMemory(replica)) {
       return new Rejection(

@@ -4,6 +4,7 @@
  * work on that copy. {@code ReplicaSet} creates and deletes copies.
  *
  * <p>Each subpackage uses only those before it: {@code probe}, {@code store}, {@code host}, {@code
- * execution}, {@code ordering}, {@code endorsement}, {@code dispute}, {@code transfer}.
+ * execution}, {@code ordering}, {@code endorsement}, {@code dispute}, {@code transfer}, {@code
+ * changes}.
  */
 package io.cordon.replica;

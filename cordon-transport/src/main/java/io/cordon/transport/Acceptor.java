@@ -28,7 +28,6 @@ final class Acceptor {
   private static final int ACCEPT_BURST_PER_ADDRESS = 512;
   private static final int MAX_TRACKED_ADDRESSES = 16_384;
 
-  private final IoLoop loop;
   private final ClusterIdentity cluster;
   private final SslContext tlsContext;
   private final Callback callback;
@@ -58,7 +57,6 @@ final class Acceptor {
       Callback callback,
       TransportCounters counters)
       throws IOException {
-    this.loop = loop;
     this.cluster = cluster;
     this.tlsContext = TlsContexts.createAcceptingContext(certificate);
     this.callback = callback;

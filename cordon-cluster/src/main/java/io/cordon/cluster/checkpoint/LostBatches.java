@@ -10,6 +10,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
@@ -50,7 +51,7 @@ public final class LostBatches {
     if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
       return;
     }
-    if (replicaId == group.object) {
+    if (replicaId == Endorsements.getEndorserId(group.object)) {
       countLackingEndorser(domain, group, missing);
     } else if (group.findMember(replicaId, domain) instanceof MemberState member) {
       countLackingHost(member.host, group, missing);

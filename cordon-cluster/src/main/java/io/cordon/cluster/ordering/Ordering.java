@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.HeaderMarker;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -70,9 +71,7 @@ public final class Ordering {
   private final ClusterState state;
   private final Suspicion suspicion;
   private final long checkpointIntervalMs;
-
-  /** Twice the batch lifetime, for proposers that estimate log time with their own clock. */
-  private final long maxExpiryDistanceMs;
+  private final Parameters parameters;
 
   public Ordering(ClusterState state, Suspicion suspicion) {
     this.state = state;
@@ -80,7 +79,7 @@ public final class Ordering {
     votes = new CommitVotes(state.groups.size());
     bundleVotes = new BundleVotes(state, votes);
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
-    maxExpiryDistanceMs = 2L * state.cluster.getParameters().getBatchLifetimeMs();
+    parameters = state.cluster.getParameters();
   }
 
   public void collectVotes(DomainBlock block, Payload payload) {
@@ -136,7 +135,7 @@ public final class Ordering {
       previous = vote;
       if (bundleVoters != null) {
         addBundleVoters(group, voters, bundleVoters, votes.getBatchBit(vote));
-      } else if (votes.getReplicaId(vote) == group.object) {
+      } else if (votes.getReplicaId(vote) == Endorsements.getEndorserId(group.object)) {
         voters.storageDomains.set(votes.getBlock(vote).domain());
       } else {
         addVoter(
@@ -157,7 +156,8 @@ public final class Ordering {
     return group.findMember(replicaId, domain) != null
         || (state.isEnabled(ProtocolFeature.LEARNERS)
             && (group.findCandidate(replicaId, domain) != null
-                || (replicaId == group.object && requiresEndorsements(group))));
+                || (replicaId == Endorsements.getEndorserId(group.object)
+                    && requiresEndorsements(group))));
   }
 
   private void addBundleVoters(
@@ -204,7 +204,8 @@ public final class Ordering {
     for (int vote = votes.getFirstVote(group.object);
         vote != CommitVotes.NO_VOTE;
         vote = votes.getNextVote(vote)) {
-      if (votes.getReplicaId(vote) != group.object || !isValidExpiry(votes.getExpiryMs(vote))) {
+      if (votes.getReplicaId(vote) != Endorsements.getEndorserId(group.object)
+          || !isValidExpiry(votes.getExpiryMs(vote))) {
         continue;
       }
       VoteTallies.Key key = votes.createKey(vote);
@@ -308,9 +309,11 @@ public final class Ordering {
 
   /**
    * Returns whether the batch asks to wait for further votes, and they can still authenticate it.
+   * Only proposers without {@link ProtocolFeature#LEARNERS} asked that, with an odd expiry.
    */
   private boolean awaitsVotes(GroupState group, VoteTallies.Key key, int voterCount) {
-    return Batches.awaitsAllVotes(key.expiryMs())
+    return !state.isEnabled(ProtocolFeature.LEARNERS)
+        && (key.expiryMs() & 1) != 0
         && !isAuthenticated(group, voterCount, key.expiryMs())
         && isAuthenticated(group, group.members.size(), key.expiryMs())
         && !group.tallies.isWaitOver(key, state.progress.getCommitIndex());
@@ -319,15 +322,17 @@ public final class Ordering {
   /**
    * Returns whether the voters of a batch that can be ordered include a correct one, and that voter
    * authenticated it under the configuration in force. With {@link ProtocolFeature#LEARNERS} they
-   * span f + 2 domains, and all of them authenticate. A host votes only for an expiry within {@code
-   * maxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
+   * span f + 2 domains, and all of them authenticate. A host votes only for an expiry within {@link
+   * Batches#getMaxExpiryDistanceMs} of its own log time, so for a later one it knew the change.
    */
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
     boolean trustsGroup = !state.isEnabled(ProtocolFeature.ENDORSEMENTS);
     return (state.isEnabled(ProtocolFeature.LEARNERS)
             || (trustsGroup && voterCount >= getGroupSize(group))
             || voterCount > state.roster.getMaxFaulty())
-        && expiryMs > state.progress.getLastConfigChangeLogTimeMs() + maxExpiryDistanceMs;
+        && expiryMs
+            > state.progress.getLastConfigChangeLogTimeMs()
+                + Batches.getMaxExpiryDistanceMs(parameters);
   }
 
   /** Orders an empty batch if no request has come to carry a checkpoint that is due. */
@@ -373,8 +378,7 @@ public final class Ordering {
   }
 
   private boolean isValidExpiry(long expiryMs) {
-    return expiryMs >= state.getLogTimeMs()
-        && expiryMs <= state.getLogTimeMs() + maxExpiryDistanceMs;
+    return Batches.isValidExpiry(expiryMs, state.getLogTimeMs(), parameters);
   }
 
   /** The second half of the limit lasts twice as long as a checkpoint can be unconfirmed. */

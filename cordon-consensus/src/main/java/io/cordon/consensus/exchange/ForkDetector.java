@@ -45,7 +45,6 @@ public final class ForkDetector {
     }
   }
 
-  private final HostContext context;
   private final Environment environment;
   private final LocalLog log;
   private final Peers peers;
@@ -53,7 +52,6 @@ public final class ForkDetector {
   private boolean halting;
 
   public ForkDetector(HostContext context, LocalLog log, Peers peers) {
-    this.context = context;
     this.environment = context.environment();
     this.log = log;
     this.peers = peers;

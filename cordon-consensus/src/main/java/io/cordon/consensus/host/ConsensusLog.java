@@ -182,7 +182,6 @@ public final class ConsensusLog {
         getRole(),
         progress.getEpoch(),
         progress.getQuorumRound(),
-        progress.getCommitIndex(),
         log.getCurrent().committer.getLogTimeMs(),
         describeStall(),
         silenceThresholdMs,

@@ -45,8 +45,8 @@ public final class SessionKeys {
   }
 
   /**
-   * Returns the bytes of {@code session_id} after the root. A field of their own would be discarded
-   * by hosts and verifiers of release 0.2.0, which would then compute another request digest.
+   * Returns the bytes of {@code session_id} after the root. Their position is part of the request
+   * digest in stored receipts.
    */
   public static ByteString getAnnotation(Request request) {
     return request.getSessionId().substring(getSessionRoot(request).size());

@@ -3,6 +3,7 @@ package io.cordon.replica.endorsement;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
@@ -98,7 +99,7 @@ final class StorageVoter {
       // With keys of their own, storage votes cannot take the share of the members' votes.
       Vote.Builder vote =
           Batches.createVote(batch, digest)
-              .setReplicaId(batch.getObject())
+              .setReplicaId(Endorsements.getEndorserId(batch.getObject()))
               .setQueueKey((long) Integer.MAX_VALUE + sender.getDomain());
       authenticateBatch(sender, proposal, batch, () -> storage.sync(() -> submitVote(vote)));
     }

@@ -102,11 +102,6 @@ public final class LoadMonitor {
     return backloggedQueues.size();
   }
 
-  /** Returns whether the host is short of processor time while requests wait for credits. */
-  public boolean delaysRequests() {
-    return !backloggedQueues.isEmpty() && isSaturated();
-  }
-
   /** Sampling continues while the signal is read or is high, so an idle host has no timer. */
   private void scheduleSample() {
     if (!sampling) {

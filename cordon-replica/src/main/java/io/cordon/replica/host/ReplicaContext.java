@@ -4,6 +4,7 @@ import io.cordon.evidence.WrongExecutionBuilder;
 import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.RequestAuthenticator;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
@@ -152,9 +153,8 @@ public final class ReplicaContext {
 
   /** Returns whether this host may vote for a batch with the expiry of {@code batch}. */
   public boolean hasValidExpiry(Batch batch) {
-    long logTimeMs = clusterState.getLogTimeMs();
-    long lifetimeMs = cluster.getParameters().getBatchLifetimeMs();
-    return batch.getExpiryMs() >= logTimeMs && batch.getExpiryMs() <= logTimeMs + 2 * lifetimeMs;
+    return Batches.isValidExpiry(
+        batch.getExpiryMs(), clusterState.getLogTimeMs(), cluster.getParameters());
   }
 
   /** Verifies the signature of {@code header}. It may run off the event loop. */

@@ -83,7 +83,7 @@ public final class Voter {
       stored.bundleDigest = proposal.bundleDigest();
       stored.bundleIndex = proposal.bundleIndex();
       context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      context.batchQueue.addJob(host, new AuthenticationJob(host, stored, batch, proposal.tags()));
+      context.batchQueue.addJob(host, new AuthenticationJob(stored, batch, proposal.tags()));
     }
   }
 
@@ -222,7 +222,6 @@ public final class Voter {
   }
 
   private final class AuthenticationJob implements ComputeQueue.Job<Verdict> {
-    private final int host;
     private final StoredBatch stored;
     private final Batch batch;
     private final ByteString tags;
@@ -230,8 +229,7 @@ public final class Voter {
     /** The log relies on this being the configuration at the check of the batch's expiry. */
     private final ClientDirectory clients = context.clusterState.getClients();
 
-    AuthenticationJob(int host, StoredBatch stored, Batch batch, ByteString tags) {
-      this.host = host;
+    AuthenticationJob(StoredBatch stored, Batch batch, ByteString tags) {
       this.stored = stored;
       this.batch = batch;
       this.tags = tags.size() <= MAX_TAG_BYTES ? tags : ByteString.EMPTY;

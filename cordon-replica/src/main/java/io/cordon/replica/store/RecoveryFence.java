@@ -63,7 +63,10 @@ public final class RecoveryFence {
     }
   }
 
-  /** See {@code ReplicaStatus.first_original_height}. */
+  /**
+   * Returns the height from which no earlier process and no predecessor can have signed another
+   * result in this member's stead, or 0 if there is none.
+   */
   public long getFirstOriginalHeight() {
     return firstOriginalHeight;
   }

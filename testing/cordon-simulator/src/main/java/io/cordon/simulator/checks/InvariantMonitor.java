@@ -71,12 +71,7 @@ public final class InvariantMonitor {
     management = new ManagementChecker(identity, log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     copies = new CopyChecker(cluster, histories);
-    outcomes =
-        new OutcomeChecker(
-            histories,
-            signatures,
-            copies,
-            host -> isCorrectDomain(cluster.getHost(host).getDomain()));
+    outcomes = new OutcomeChecker(histories, signatures, copies);
     recovery = new RecoveryChecker(cluster, log, this::isCorrectDomain);
     log.getRecords().forEach(recordListener);
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));

@@ -11,24 +11,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 
 /** Checks what clients are told against the sequential replay. */
 public final class OutcomeChecker {
   private final ObjectHistories histories;
   private final SignatureChecker signatures;
   private final CopyChecker copies;
-  private final IntPredicate correctHost;
   private final Map<Request, Long> heightsAtFirstSubmission = new HashMap<>();
   private final List<Request> refusedRequests = new ArrayList<>();
 
-  OutcomeChecker(
-      ObjectHistories histories,
-      SignatureChecker signatures,
-      CopyChecker copies,
-      IntPredicate correctHost) {
+  OutcomeChecker(ObjectHistories histories, SignatureChecker signatures, CopyChecker copies) {
     this.copies = copies;
-    this.correctHost = correctHost;
     this.histories = histories;
     this.signatures = signatures;
   }
