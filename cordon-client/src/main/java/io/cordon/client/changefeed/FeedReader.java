@@ -18,7 +18,9 @@ public final class FeedReader {
   /** Call {@link #advanceReaders} this often, and after callbacks. */
   public static final long TICK_MS = 25;
 
-  private static final int MAX_ACTIVE_DOWNLOADS = 32;
+  /** A host serves this many reads of one client at a time. */
+  private static final int MAX_ACTIVE_DOWNLOADS = 64;
+
   private static final int FULL_PAGE_BYTES = 1 << 20;
   private static final long STALL_WARNING_MS = 10_000;
 

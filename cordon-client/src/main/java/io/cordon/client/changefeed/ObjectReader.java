@@ -4,7 +4,7 @@ import io.cordon.client.Outcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Alternately reads one object's head and downloads the blocks up to it. */
+/** Reads one object's head and downloads the blocks up to it, while it reads the next head. */
 final class ObjectReader {
   private static final long RETRY_DELAY_MS = 1_000;
 
@@ -25,7 +25,6 @@ final class ObjectReader {
   private boolean reachedHead;
   private long nextReadMs = Long.MIN_VALUE;
   private long nextFetchMs = Long.MIN_VALUE;
-  private long readStartMs;
   private long stalledMs;
   private String headError = "no reply yet";
 
@@ -66,28 +65,25 @@ final class ObjectReader {
 
   /** Reads the head when that is due. Returns whether it has arrived, so that a download begins. */
   boolean advanceHeadRead(long elapsedMs) throws FeedException {
-    if (download != null || isFinished()) {
-      return false;
-    }
-    if (headOutcome instanceof Outcome outcome) {
-      headOutcome = null;
-      readingHead = false;
-      nextReadMs =
-          options.computeNextReadMs(
-              object, objectCount, readStartMs, environment.getMonotonicTimeMs() - readStartMs);
-      if (acceptHeadOutcome(outcome)) {
-        return true;
+    boolean startsDownload = false;
+    if (download == null && !isFinished()) {
+      if (headOutcome instanceof Outcome outcome) {
+        headOutcome = null;
+        readingHead = false;
+        startsDownload = acceptHeadOutcome(outcome);
+      }
+      if (!startsDownload && (readingHead || stalledMs > 0)) {
+        countStall(elapsedMs);
       }
     }
-    if (readingHead || stalledMs > 0) {
-      countStall(elapsedMs);
-    }
-    if (!readingHead && environment.getMonotonicTimeMs() >= nextReadMs) {
+    long nowMs = environment.getMonotonicTimeMs();
+    boolean needsHead = options.follow() || (download == null && !reachedHead);
+    if (needsHead && !readingHead && nowMs >= nextReadMs) {
       readingHead = true;
-      readStartMs = environment.getMonotonicTimeMs();
+      nextReadMs = options.computeNextReadMs(object, objectCount, nowMs);
       environment.readHead(object, outcome -> headOutcome = outcome);
     }
-    return false;
+    return startsDownload;
   }
 
   /** Continues the download, and returns its next range once that is complete. */

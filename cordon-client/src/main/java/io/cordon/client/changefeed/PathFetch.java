@@ -49,7 +49,7 @@ final class PathFetch {
       if (environment.getMonotonicTimeMs() < hedgeTimeMs) {
         return;
       }
-      ranking.recordFailure(lastAskedHost);
+      ranking.recordFailure(path.getObject(), lastAskedHost);
     }
     if (selectHost() instanceof Integer host) {
       askedHosts.add(host);
@@ -108,7 +108,7 @@ final class PathFetch {
     pendingHosts.remove(host);
     if (reply.getBlocksCount() == 0) {
       lackingHosts.add(host);
-      ranking.recordFailure(host);
+      ranking.recordFailure(path.getObject(), host);
     } else if (blocks.isEmpty()) {
       blocks = ChangeChains.verifyBlocks(path, reply);
       if (ChangeChains.isCompleteReply(path, blocks)) {
@@ -124,6 +124,6 @@ final class PathFetch {
   private void recordFailure(int host, String error) {
     pendingHosts.remove(host);
     lastError = error;
-    ranking.recordFailure(host);
+    ranking.recordFailure(path.getObject(), host);
   }
 }

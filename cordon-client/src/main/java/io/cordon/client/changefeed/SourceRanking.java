@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the hosts that may have a block. It affects only the speed, never the outcome. */
 final class SourceRanking {
+  /** Older failures would send all objects to the one host that has had none for longest. */
+  private static final long FAILURE_MEMORY_MS = 10_000;
+
   private final FeedEnvironment environment;
   private final Map<Integer, Long> lastFailuresMsByHost = new HashMap<>();
   private final Map<Integer, Integer> lastSourcesByObject = new HashMap<>();
@@ -45,6 +48,8 @@ final class SourceRanking {
             .boxed()
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(hosts, environment.getRandom());
+    long oldestFailureMs = environment.getMonotonicTimeMs() - FAILURE_MEMORY_MS;
+    lastFailuresMsByHost.values().removeIf(failureMs -> failureMs < oldestFailureMs);
     hosts.sort(
         Comparator.comparing((Integer host) -> !signers.contains(host))
             .thenComparing(host -> lastFailuresMsByHost.getOrDefault(host, Long.MIN_VALUE)));
@@ -55,8 +60,8 @@ final class SourceRanking {
     lastSourcesByObject.put(object, host);
   }
 
-  void recordFailure(int host) {
+  void recordFailure(int object, int host) {
     lastFailuresMsByHost.put(host, environment.getMonotonicTimeMs());
-    lastSourcesByObject.values().removeAll(Set.of(host));
+    lastSourcesByObject.remove(object, host);
   }
 }

@@ -9,10 +9,9 @@ class FeedOptionsTest {
   void readsThatStartTogetherAreSpreadOverTheIntervalAndKeepIt() {
     int[] readCountsByDecile = new int[10];
     for (int object = 0; object < 300; object++) {
-      long readMs = FeedOptions.FOLLOW.computeNextReadMs(object, 300, -7_123, 100);
+      long readMs = FeedOptions.FOLLOW.computeNextReadMs(object, 300, -7_123);
       readCountsByDecile[Math.floorMod(readMs, 1_000) / 100]++;
-      assertThat(
-              FeedOptions.FOLLOW.computeNextReadMs(object, 300, readMs + FeedReader.TICK_MS, 100))
+      assertThat(FeedOptions.FOLLOW.computeNextReadMs(object, 300, readMs + FeedReader.TICK_MS))
           .isEqualTo(readMs + 1_000);
     }
     assertThat(readCountsByDecile).containsOnly(30);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints the selected changes of a feed as JSON Lines. */
 public final class FeedPrinter {
-  private static final long PAGE_WAIT_MS = 100;
+  private static final long PAGE_WAIT_MS = 50;
 
   /** Both log times are inclusive. Empty {@code clientNames} select every client. */
   public record Filter(List<String> clientNames, long sinceMs, long untilMs) {}
