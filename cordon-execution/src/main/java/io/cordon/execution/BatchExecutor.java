@@ -8,12 +8,12 @@ import io.cordon.api.Service;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
@@ -76,7 +76,7 @@ public final class BatchExecutor {
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
     }
-    ChangeBlock changeBlock = run.finishRecording();
+    EncodedBlock changeBlock = run.finishRecording();
     ObjectState newState = callsService ? run.state.commitWrites() : state;
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
@@ -165,7 +165,7 @@ public final class BatchExecutor {
       }
     }
 
-    @Nullable ChangeBlock finishRecording() {
+    @Nullable EncodedBlock finishRecording() {
       return recorder == null
           ? null
           : recorder.finishBlock(entry, clients.getConfig().getService(), state.getHorizonMs());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Change;
@@ -15,10 +16,10 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.ServiceVersion;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of one batch, and appends their block to the object's chain. */
@@ -30,7 +31,7 @@ final class ChangeRecorder {
   private final boolean headStored;
   private final long usedUnits;
   private final List<Change> changes = new ArrayList<>();
-  private final ByteArrayOutputStream encodedWrites = new ByteArrayOutputStream();
+  private final List<Map.Entry<KeyHash, Entry>> writes = new ArrayList<>();
 
   ChangeRecorder(BatchState state, ByteString clusterId, int object) {
     this.state = state;
@@ -66,11 +67,11 @@ final class ChangeRecorder {
             .setResult(result.getPayload())
             .addAllRolesValue(caller.getRolesValueList())
             .build());
-    call.getWrites().forEach(this::encodeWrite);
+    call.getWrites().forEach((key, entry) -> writes.add(Map.entry(key, entry)));
   }
 
   /** Stores the new head, and returns the batch's block if it has a change. */
-  @Nullable ChangeBlock finishBlock(OrderEntry entry, ServiceVersion service, long horizonMs) {
+  @Nullable EncodedBlock finishBlock(OrderEntry entry, ServiceVersion service, long horizonMs) {
     if (changes.isEmpty()) {
       if (!headStored) {
         // The batch changes the root, from which the origin derives.
@@ -85,21 +86,26 @@ final class ChangeRecorder {
             .addAllChanges(changes)
             .setService(service)
             .setHorizonMs(horizonMs)
-            .setWritesDigest(
-                Digests.computeDigest(
-                    Purpose.CHANGE_WRITES,
-                    UnsafeByteOperations.unsafeWrap(encodedWrites.toByteArray())))
+            .setWritesDigest(hashWrites())
             .build();
-    storeHead(ChangeChains.appendBlock(startHead, block));
-    return block;
+    EncodedBlock encoded = new EncodedBlock(block);
+    storeHead(ChangeChains.appendBlock(startHead, encoded));
+    return encoded;
   }
 
-  private void encodeWrite(KeyHash key, Entry entry) {
-    ByteBuffer prefix = ByteBuffer.allocate(KeyHash.BYTES + Long.BYTES + Integer.BYTES);
-    key.writeHash(prefix);
-    encodedWrites.writeBytes(
-        prefix.putLong(entry.expiresAtMs()).putInt(entry.value().length).array());
-    encodedWrites.writeBytes(entry.value());
+  private ByteString hashWrites() {
+    int byteCount = 0;
+    for (Map.Entry<KeyHash, Entry> write : writes) {
+      byteCount += KeyHash.BYTES + Long.BYTES + Integer.BYTES + write.getValue().value().length;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    for (Map.Entry<KeyHash, Entry> write : writes) {
+      Entry entry = write.getValue();
+      write.getKey().writeHash(bytes);
+      bytes.putLong(entry.expiresAtMs()).putInt(entry.value().length).put(entry.value());
+    }
+    return Digests.computeDigest(
+        Purpose.CHANGE_WRITES, UnsafeByteOperations.unsafeWrap(bytes.array()));
   }
 
   private void storeHead(ChangeHead head) {

@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Change;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -81,7 +82,8 @@ public final class ChangeReplayer {
             KeyHash.hashRequestKey(request.getClient(), request.getRequestId()), storedResult);
       }
     }
-    if (!block.equals(recorder.finishBlock(entry, block.getService(), block.getHorizonMs()))) {
+    EncodedBlock replayed = recorder.finishBlock(entry, block.getService(), block.getHorizonMs());
+    if (replayed == null || !replayed.block().equals(block)) {
       throw new InvalidMessageException(
           "replaying block %d (height %d) of object %d after block %d gives other results, writes or previous digests than the cluster recorded",
           block.getSequence(), block.getHeight(), object, recorder.getStartHead().getSequence());

@@ -1,7 +1,7 @@
 package io.cordon.execution;
 
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.crypto.MerkleTree;
-import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
@@ -32,7 +32,7 @@ public record ExecutedBatch(
     List<Request> repeats,
     List<RetainedResult> retainedResults,
     List<String> failures,
-    @Nullable ChangeBlock changeBlock,
+    @Nullable EncodedBlock changeBlock,
     int[] clientIds) {
   /** An entry of the deduplication table, which does not itself name its client. */
   public record RetainedResult(int client, int byteCount, long expiresAtMs) {}

@@ -64,7 +64,8 @@ class ChangeChainTest {
                 createRequest("c", "fail"),
                 createRequest("d", "write").setDeadlineMs(0),
                 createRequest("e", "write"))
-            .changeBlock();
+            .changeBlock()
+            .block();
 
     assertThat(block.getChangesList()).extracting(Change::getIndex).containsExactly(1, 5);
     assertThat(block.getChanges(1).getResult().toByteArray()).containsExactly(2);
@@ -107,7 +108,8 @@ class ChangeChainTest {
     executeRequests(createHeadRead("c"));
 
     assertThat(readHead()).isEqualTo(origin).isNotEqualTo(earlierOrigin);
-    assertThat(executeRequests(createRequest("d", "key")).changeBlock().getPreviousDigests(0))
+    assertThat(
+            executeRequests(createRequest("d", "key")).changeBlock().block().getPreviousDigests(0))
         .isEqualTo(origin.getDigests(0));
     assertThat(
             ChangeHeads.readHead(harness.state, ByteString.copyFrom(new byte[32]), 0).getSequence())
@@ -142,7 +144,8 @@ class ChangeChainTest {
       harness.logTimeMs += 1_000;
       blocks.add(
           executeRequests(createRequest("id" + index, "counter").setRetentionMs(30_000))
-              .changeBlock());
+              .changeBlock()
+              .block());
     }
     ChangeHead head = readHead();
 
@@ -160,8 +163,8 @@ class ChangeChainTest {
 
   @Test
   void aReplayRefusesOtherWritesAndAGap() {
-    ChangeBlock first = executeRequests(createRequest("a", "key")).changeBlock();
-    ChangeBlock second = executeRequests(createRequest("b", "other")).changeBlock();
+    ChangeBlock first = executeRequests(createRequest("a", "key")).changeBlock().block();
+    ChangeBlock second = executeRequests(createRequest("b", "other")).changeBlock().block();
     assertThatThrownBy(() -> replayOnEmptyState(second))
         .hasMessageContaining("block 2 (height 2) of object 0 after block 0");
 

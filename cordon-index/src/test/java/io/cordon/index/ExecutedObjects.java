@@ -85,7 +85,7 @@ final class ExecutedObjects {
         .isEqualTo(ResultStatus.RESULT_STATUS_EXECUTED);
     states[object] = executed.state();
     if (executed.changeBlock() != null && revision > 0) {
-      blocks.get(object).add(executed.changeBlock());
+      blocks.get(object).add(executed.changeBlock().block());
     }
   }
 

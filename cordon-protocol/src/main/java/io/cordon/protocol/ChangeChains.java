@@ -57,9 +57,10 @@ public final class ChangeChains {
     return block;
   }
 
-  /** Returns the head after {@code block}, which {@link #startBlock} began from {@code head}. */
-  public static ChangeHead appendBlock(ChangeHead head, ChangeBlock block) {
-    ByteString digest = hashBlock(block);
+  /** Returns the head after a block that {@link #startBlock} began from {@code head}. */
+  public static ChangeHead appendBlock(ChangeHead head, EncodedBlock encoded) {
+    ChangeBlock block = encoded.block();
+    ByteString digest = encoded.computeDigest();
     ChangeHead.Builder next = head.toBuilder().setSequence(block.getSequence());
     for (int level = 0; level < block.getPreviousDigestsCount(); level++) {
       next.setDigests(level, digest).setLogTimesMs(level, block.getLogTimeMs());

@@ -2,6 +2,7 @@ package io.cordon.replica.changes;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
@@ -183,7 +184,7 @@ final class ChangeBackfill {
     }
     if (!blocks.isEmpty()
         && blocks.reversed().stream()
-            .allMatch(block -> store.addBlock(block, /* executed= */ false))) {
+            .allMatch(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false))) {
       continueBefore(request.walk, blocks.getLast());
     } else {
       request.walk.failedHosts.add(request.host);

@@ -3,7 +3,7 @@ package io.cordon.replica.changes;
 import io.cordon.execution.ChangeHeads;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
-import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -59,13 +59,11 @@ public final class ChangeHistory {
 
   public void recordExecuted(ExecutedBatch executed) {
     if (enabled
-        && executed.changeBlock() instanceof ChangeBlock block
-        && !store.addBlock(block, /* executed= */ true)) {
+        && executed.changeBlock() instanceof EncodedBlock encoded
+        && !store.addBlock(encoded, /* executed= */ true)) {
+      ChangeBlock block = encoded.block();
       backfill.startWalk(
-          block.getObject(),
-          block.getSequence(),
-          ChangeChains.hashBlock(block),
-          block.getLogTimeMs());
+          block.getObject(), block.getSequence(), encoded.computeDigest(), block.getLogTimeMs());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
@@ -85,7 +86,7 @@ final class ChangeStore {
   }
 
   /** Returns false if it has dropped {@code block}, because the disk fails or is too slow. */
-  boolean addBlock(ChangeBlock block, boolean executed) {
+  boolean addBlock(EncodedBlock block, boolean executed) {
     if (collecting.getByteCount() + writing.getByteCount() >= MAX_UNWRITTEN_BYTES) {
       reportError(
           new IOException(

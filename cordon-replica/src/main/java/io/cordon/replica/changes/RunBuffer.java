@@ -1,6 +1,7 @@
 package io.cordon.replica.changes;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.replica.proto.ChangeRun;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ final class RunBuffer {
   private final Map<Integer, ObjectRuns> runsByObject = new TreeMap<>();
   private long byteCount;
 
-  void addBlock(ChangeBlock block, boolean executed) {
+  void addBlock(EncodedBlock encoded, boolean executed) {
+    ChangeBlock block = encoded.block();
     ObjectRuns entry = runsByObject.computeIfAbsent(block.getObject(), _ -> new ObjectRuns());
     if (entry.nextSequence != block.getSequence() || entry.lastRunBytes >= FULL_RUN_BYTES) {
       entry.runs.add(
@@ -33,7 +35,7 @@ final class RunBuffer {
               .setFirstSequence(block.getSequence()));
       entry.lastRunBytes = 0;
     }
-    ByteString encoding = block.toByteString();
+    ByteString encoding = encoded.encoding();
     entry.runs.getLast().addBlocks(encoding).setLastTimeMs(block.getLogTimeMs());
     if (executed) {
       entry.firstHeight = Math.min(entry.firstHeight, block.getHeight());

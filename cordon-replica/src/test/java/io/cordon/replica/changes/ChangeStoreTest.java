@@ -8,6 +8,7 @@ import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestChain;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
@@ -156,7 +157,7 @@ class ChangeStoreTest {
     source
         .getBlocks()
         .subList(afterSequence, lastSequence)
-        .forEach(block -> store.addBlock(block, /* executed= */ true));
+        .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ true));
     logTimeMs = Math.max(logTimeMs, 10L * lastSequence);
   }
 

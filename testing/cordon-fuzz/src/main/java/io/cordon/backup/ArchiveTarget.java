@@ -17,6 +17,7 @@ import io.cordon.fuzz.MessageMutator;
 import io.cordon.fuzz.ValuePool;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
@@ -86,7 +87,9 @@ public final class ArchiveTarget implements FuzzTarget {
             .setPayload(Digests.encodeLong(blocks.size()));
         blocks.add(block.build());
         messages.add(blocks.getLast());
-        heads.set(object, ChangeChains.appendBlock(heads.get(object), blocks.getLast()));
+        heads.set(
+            object,
+            ChangeChains.appendBlock(heads.get(object), new EncodedBlock(blocks.getLast())));
       }
       messagesByFile.add(messages);
     }
