@@ -5,6 +5,7 @@ import io.cordon.gateway.Json;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
@@ -21,7 +22,7 @@ final class LibraryPreloader {
   /** Each library stores a failure, and reports it on its first use. */
   static void startLoading() {
     startThread(() -> AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError());
-    startThread(() -> Json.convertToTree(List.of("")));
+    startThread(() -> Json.convertToTree(Map.of("", List.of(""))));
     // Netty's initialization would do this, after loading its own library.
     startThread(new FutureTask<>(() -> SSLContext.getInstance("TLS")));
     networkLoading =

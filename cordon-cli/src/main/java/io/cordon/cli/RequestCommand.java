@@ -150,7 +150,8 @@ final class RequestCommand implements Callable<Integer> {
   }
 
   private RequestSender createSender(CordonClient client) throws IOException {
-    ActiveCodec codec = new ActiveCodec(client, services.createCatalog(genesis.file));
+    client.startTracking();
+    ActiveCodec codec = ActiveCodec.createForCommand(client, services.createCatalog(genesis.file));
     return new RequestSender(
         client,
         codec,

@@ -123,6 +123,11 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
         .whenComplete((_, _) -> calls.remove(callId));
   }
 
+  /** Any thread may call it. */
+  void prepareConnection(int host, Host endpoint) {
+    transport.prepareConnection(host, endpoint);
+  }
+
   long getReceivedBytes(int host) {
     return transport.getReceivedBytes(host);
   }
@@ -136,17 +141,23 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   }
 
   /** Audits the last receipts and ends the pending requests, then closes the connections. */
-  void close() {
+  void startClosing() {
     signingQueue.close();
     Runnable task =
         () -> {
           stopped = true;
           core.abortRequests("the client was closed");
           aborted.complete(true);
+          transport.close();
         };
-    if (runOnLoop(() -> core.getAuditor().finishAudits(task))) {
-      aborted.join();
+    if (!runOnLoop(() -> core.getAuditor().finishAudits(task))) {
+      aborted.complete(true);
     }
+  }
+
+  /** Follows {@link #startClosing}. */
+  void waitUntilClosed() {
+    aborted.join();
     transport.close();
   }
 

@@ -125,6 +125,14 @@ final class ClusterQueries {
     return state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
   }
 
+  /** Returns the newest detailed state if it is recent by a confirmed estimate of log time. */
+  @Nullable VerifiedState findRecentState() {
+    VerifiedState state = newestDetailedState;
+    return state != null && logTime.isConfirmed() && state.isRecent(getParameters(), getLogTimeMs())
+        ? state
+        : null;
+  }
+
   Roster getRoster() {
     VerifiedState state = newestState;
     return state == null ? cluster.getKnownChain().getRoster() : state.getRoster();

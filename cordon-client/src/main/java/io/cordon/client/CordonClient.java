@@ -90,6 +90,7 @@ public final class CordonClient implements AutoCloseable {
       workers.add(Executors.newSingleThreadExecutor(threads));
     }
     session = new ClientSession(cluster, new SecureRandom());
+    workers.getFirst().execute(session::getId);
     queries =
         new ClusterQueries(
             cluster,
@@ -365,6 +366,10 @@ public final class CordonClient implements AutoCloseable {
     return new MaintenanceCalls(queries);
   }
 
+  public ClientWarmup getWarmup() {
+    return new ClientWarmup(queries, this::selectLoop);
+  }
+
   /** Starts following the certified state, which otherwise begins with the first request. */
   public void startTracking() {
     loops.forEach(ClientLoop::startCore);
@@ -440,7 +445,8 @@ public final class CordonClient implements AutoCloseable {
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
-      loops.forEach(ClientLoop::close);
+      loops.forEach(ClientLoop::startClosing);
+      loops.forEach(ClientLoop::waitUntilClosed);
       workers.forEach(ExecutorService::close);
       if (epochSaver instanceof EpochSaver saver) {
         saver.close();

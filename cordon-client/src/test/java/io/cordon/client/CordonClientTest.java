@@ -61,6 +61,23 @@ class CordonClientTest {
   }
 
   @Test
+  void aWarmedUpClientHasARecentStateAndSendsRequests() throws IOException {
+    client.getWarmup().connectToAllHosts();
+    VerifiedState state = client.getWarmup().waitForRecentState(TIMEOUT_MS);
+    client.getWarmup().connectToMembers(1);
+
+    assertThat(state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())).isTrue();
+    assertThat(sendRequest(1)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
+  void waitingForARecentStateNamesTheErrorOfAnUnreachableCluster() {
+    managers.close();
+    assertThatThrownBy(() -> client.getWarmup().waitForRecentState(400))
+        .hasMessageContaining("no standby returned a certified state");
+  }
+
+  @Test
   void aReplacedKeyIsRefusedOnlyIfItsRequestWasNotSent() {
     putClientKey(/* clientId= */ 0, /* keyIndex= */ 7);
     managers.rejecting = true;

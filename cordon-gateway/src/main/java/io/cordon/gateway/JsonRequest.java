@@ -64,7 +64,7 @@ public final class JsonRequest {
     return operationName;
   }
 
-  int getObjectIndex(int objectCount) {
+  public int getObjectIndex(int objectCount) {
     return firstEncoding.getObjectIndex(objectCount);
   }
 

@@ -72,6 +72,11 @@ public final class ClientTransport implements AutoCloseable {
     }
   }
 
+  /** Dials {@code host} before its first message, unless a connection exists or is being made. */
+  public void prepareConnection(int host, Host endpoint) {
+    loop.execute(() -> getLink(host, endpoint).prepareConnection());
+  }
+
   @Override
   public void close() {
     loop.close();

@@ -1,7 +1,5 @@
 package io.cordon.client.core;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.MerkleTree;
@@ -9,8 +7,8 @@ import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.SessionKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One secret key for each host, and the id that commits to them. A client key authorizes the
@@ -37,14 +35,17 @@ public final class ClientSession {
   }
 
   private final ByteString secret;
-  private final AtomicReference<KeySet> keySet;
+  private final int initialHostCount;
+
+  /** Null before its first use, because deriving the keys of 400 hosts takes a new JVM 15 ms. */
+  private volatile @Nullable KeySet keySet;
 
   /** Outside a simulation, {@code random} must be a {@link java.security.SecureRandom}. */
   public ClientSession(ClusterIdentity cluster, RandomGenerator random) {
     byte[] bytes = new byte[SessionKeys.KEY_BYTES];
     random.nextBytes(bytes);
     secret = ByteString.copyFrom(bytes);
-    keySet = new AtomicReference<>(deriveKeys(cluster.getKnownChain().getRoster().getHostCount()));
+    initialHostCount = cluster.getKnownChain().getRoster().getHostCount();
   }
 
   /** Returns the value of {@code Request.session_id} for a new request. */
@@ -54,11 +55,15 @@ public final class ClientSession {
 
   /** Returns the current keys, after extending them to {@code hostCount} hosts under a new id. */
   KeySet getKeySet(int hostCount) {
-    KeySet current = requireNonNull(keySet.get());
-    return current.keys().size() >= hostCount
-        ? current
-        : keySet.updateAndGet(
-            latest -> latest.keys().size() >= hostCount ? latest : deriveKeys(hostCount));
+    KeySet current = keySet;
+    return current != null && current.keys().size() >= hostCount ? current : extendKeys(hostCount);
+  }
+
+  private synchronized KeySet extendKeys(int hostCount) {
+    KeySet current = keySet instanceof KeySet known ? known : deriveKeys(initialHostCount);
+    current = current.keys().size() >= hostCount ? current : deriveKeys(hostCount);
+    keySet = current;
+    return current;
   }
 
   private KeySet deriveKeys(int knownHostCount) {

@@ -145,6 +145,7 @@ public final class ReceiptAuditor {
   private boolean alarmRaised;
   private Consumer<RevokedReceipt> listener = _ -> {};
   private boolean timerRunning;
+  private @Nullable Runnable finishCallback;
 
   ReceiptAuditor(
       ClientEnvironment environment,
@@ -233,6 +234,9 @@ public final class ReceiptAuditor {
                 .setSampleProcessId(processId));
       }
     }
+    if (auditsByDigest.isEmpty()) {
+      runFinishCallback();
+    }
   }
 
   /**
@@ -240,7 +244,8 @@ public final class ReceiptAuditor {
    * #INTERVAL_MS}.
    */
   public void finishAudits(Runnable callback) {
-    finishAudits(CLOSING_INTERVAL_MS, callback);
+    finishCallback = callback;
+    repeatLastQueries(CLOSING_INTERVAL_MS);
   }
 
   /** Runs {@code callback} when every receipt is confirmed or revoked, or its audit has expired. */
@@ -252,12 +257,19 @@ public final class ReceiptAuditor {
     }
   }
 
-  private void finishAudits(long delayMs, Runnable callback) {
+  private void repeatLastQueries(long delayMs) {
     if (auditsByDigest.isEmpty() || 2 * delayMs > INTERVAL_MS) {
-      callback.run();
+      runFinishCallback();
     } else {
       sweepAudits(/* queryAll= */ true);
-      environment.schedule(delayMs, () -> finishAudits(2 * delayMs, callback));
+      environment.schedule(delayMs, () -> repeatLastQueries(2 * delayMs));
+    }
+  }
+
+  private void runFinishCallback() {
+    if (finishCallback instanceof Runnable callback) {
+      finishCallback = null;
+      callback.run();
     }
   }
 

@@ -155,6 +155,17 @@ class ReceiptAuditorTest {
   }
 
   @Test
+  void closingEndsOnceWithTheLastConfirmation() {
+    hosts.runRequest();
+    List<Long> delaysMs = new ArrayList<>();
+    long startMs = hosts.scheduler.getTimeMs();
+    hosts.core.getAuditor().finishAudits(() -> delaysMs.add(hosts.scheduler.getTimeMs() - startMs));
+    hosts.scheduler.runForMs(400);
+    assertThat(hosts.auditedHosts).containsExactlyInAnyOrder(5, 6);
+    assertThat(delaysMs).singleElement().matches(delayMs -> delayMs > 0 && delayMs < 20);
+  }
+
+  @Test
   void waitingForAuditsLastsUntilAContestedReceiptIsRevoked() {
     hosts.auditBehaviors.put(6, ReceiptAuditorTest::contestHeaders);
     hosts.runRequest();

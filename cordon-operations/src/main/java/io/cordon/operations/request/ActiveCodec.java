@@ -51,6 +51,19 @@ public final class ActiveCodec {
         catalog);
   }
 
+  /**
+   * Without a service jar there is no codec to choose, so the command waits for one recent state,
+   * and not for the newest of f + 1 domains.
+   */
+  public static ActiveCodec createForCommand(CordonClient client, ServiceCatalog catalog) {
+    return new ActiveCodec(
+        client.getCluster(),
+        catalog.listJars().isEmpty() ? client.getWarmup()::waitForRecentState : client::fetchStatus,
+        client::findDetailedState,
+        client::getLogTimeMs,
+        catalog);
+  }
+
   /** {@code knownState} returns the newest state of any query or tracking, and does not block. */
   public ActiveCodec(
       ClusterIdentity cluster,
@@ -63,8 +76,8 @@ public final class ActiveCodec {
     this.logTimeMs = logTimeMs;
     this.catalog = catalog;
     this.knownState = knownState;
-    refreshCodec();
     List<VersionedCodec> available = listCodecs(catalog, getGenesisVersion());
+    refreshCodec();
     boolean lacksAllJars =
         !getGenesisVersion().getJarDigest().isEmpty()
             && available.stream().allMatch(codec -> codec.jarDigest().isEmpty());

@@ -13,6 +13,8 @@ import io.cordon.gateway.ReceiptJson;
 import io.cordon.gateway.VersionedCodec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class RequestSender {
   private final CordonClient client;
   private final ActiveCodec codec;
   private final ClientKey key;
+  private final Set<Integer> connectedObjects = ConcurrentHashMap.newKeySet();
 
   public RequestSender(CordonClient client, ActiveCodec codec, ClientKey key) {
     this.client = client;
@@ -43,10 +46,14 @@ public final class RequestSender {
     if (codecs.isEmpty()) {
       return Response.createProblem(Problem.UNAVAILABLE, Gateway.UNKNOWN_VERSION_REASON);
     }
+    JsonRequest encoded =
+        new JsonRequest(request, codecs, options.subtractTimeout(getElapsedMs(startNs)));
+    int object = encoded.getObjectIndex(client.getCluster().getObjectCount());
+    if (connectedObjects.add(object)) {
+      client.getWarmup().connectToMembers(object);
+    }
     JsonRequest.Reply reply =
-        new JsonRequest(request, codecs, options.subtractTimeout(getElapsedMs(startNs)))
-            .submitRequest(GatewayBackend.createForClient(client), key)
-            .join();
+        encoded.submitRequest(GatewayBackend.createForClient(client), key).join();
     return switch (client.resolveRevocation(key, reply.outcome())) {
       case Outcome.Certified certified -> {
         try {

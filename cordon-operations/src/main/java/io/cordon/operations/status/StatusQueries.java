@@ -25,6 +25,7 @@ public record StatusQueries(CordonClient client) {
     ClusterIdentity cluster = client.getCluster();
     VerifiedState state = null;
     String stateError = "";
+    client.getWarmup().connectToAllHosts();
     try {
       state = client.fetchStatus(timeoutMs);
     } catch (IOException e) {
@@ -69,6 +70,7 @@ public record StatusQueries(CordonClient client) {
   private List<String> fetchProblems(List<String> ignoredHosts, long timeoutMs) {
     try {
       long queryTimeoutMs = Math.min(timeoutMs, QUERY_TIMEOUT_MS);
+      client.getWarmup().connectToAllHosts();
       VerifiedState state = client.fetchStatus(queryTimeoutMs);
       long nowMs = client.getLogTimeMs();
       ObjectNode report =

@@ -25,13 +25,13 @@ import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,7 @@ final class StatusReport {
   private final Roster roster;
   private final GlobalState globalState;
   private final Map<Integer, HostStatus> statuses;
+  private final Map<Integer, Integer> replicaCountsByHost = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
 
   StatusReport(
@@ -53,6 +54,11 @@ final class StatusReport {
     this.statuses = statuses;
     roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
     globalState = state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
+    for (int object = 0; state != null && object < cluster.getObjectCount(); object++) {
+      for (Member member : state.getView(object).getMembersList()) {
+        replicaCountsByHost.merge(member.getHost(), 1, Integer::sum);
+      }
+    }
   }
 
   /**
@@ -345,12 +351,7 @@ final class StatusReport {
   }
 
   private long countReplicas(int host) {
-    VerifiedState certified = state;
-    return certified == null
-        ? 0
-        : IntStream.range(0, cluster.getObjectCount())
-            .filter(o -> Views.findByHost(certified.getView(o).getMembersList(), host) != null)
-            .count();
+    return replicaCountsByHost.getOrDefault(host, 0);
   }
 
   private JsonNode listHostNames(List<Integer> hosts) {
