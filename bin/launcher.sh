@@ -70,17 +70,27 @@ get_aot_cache_path() {
   echo "$1/manager-${checksum// /-}.aot"
 }
 
+# Returns whether one of a manager's arguments names a host directory that has never run.
+is_first_start() {
+  local argument
+  for argument; do
+    [[ ! -e ${argument#--config=}/data/first-start ]] || return 0
+  done
+  return 1
+}
+
 # Adds the manager's ahead-of-time cache in directory $1 to JVM_OPTIONS, if it has one that applies.
+# The other parameters are the manager's arguments.
 select_aot_cache() {
   local cache_files=("$1"/manager-*.aot) cache_file
   [[ -e ${cache_files[0]} ]] || return 0
   cache_file=$(get_aot_cache_path "$1")
   if [[ -r $cache_file ]]; then
-    # -XX:+AOTCompileEagerly saves 6% of a core in the first seconds of a process's first flood. It
-    # is off because it delays a restart on one core beyond the suspicion timeout. Add it on hosts
-    # with more cores. See journal/copy-cost.md.
     JVM_OPTIONS+=("${AOT_OPTIONS[@]}" "-XX:AOTCache=$cache_file"
       "-Dcordon.trained.classes=$cache_file.classes")
+    # This saves 7% of a new process's CPU time, and more in its first flood. On one core it delays
+    # a restart beyond the suspicion timeout. See journal/slow-hosts.md.
+    if (($(nproc) > 1)) || is_first_start "${@:2}"; then JVM_OPTIONS+=(-XX:+AOTCompileEagerly); fi
   else
     echo "warning: ${cache_files[0]} is for another JDK or other jars, and is not used" >&2
   fi
