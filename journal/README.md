@@ -10,6 +10,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [What limits a round](round-cost.md)
 - [What a round costs, and how many a request waits](validator-cost.md)
 - [Rounds, bundles and anchors with learners](rounds-with-learners.md)
+- [Slow hosts in a busy copyset](slow-hosts.md)
 - [The log under a flood, with learners](log-under-flood.md)
 - [One size limit for all blocks](fixed-block-size.md)
 - [A validator that cannot keep up](slow-validator.md)

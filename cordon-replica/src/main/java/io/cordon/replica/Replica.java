@@ -128,7 +128,15 @@ final class Replica implements ExecutionPipeline.Listener {
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     responder = new Responder(context.probes, adapter);
     requester = new ProbeRequester(context.probes, adapter, context.metrics.probeRequests);
-    overdueReports = new OverdueReports(context.cluster.getParameters());
+    overdueReports =
+        new OverdueReports(
+            context.cluster.getParameters(),
+            !context
+                .cluster
+                .getGenesis()
+                .getObjects(role.getObject())
+                .getInitialStateRoot()
+                .isEmpty());
     joiner = new JoinRequester(context, role, store, execution, checkpoints);
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
 

@@ -20,6 +20,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.MerkleTree;
+import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
@@ -145,6 +146,10 @@ public final class ReplicaHarness {
   }
 
   public long sendRequest(int host, SignedRequest request, long connectionId) {
+    return sendRequest(host, request, connectionId, Admission.ADMISSION_DEFAULT);
+  }
+
+  long sendRequest(int host, SignedRequest request, long connectionId, Admission admission) {
     long callId = requests.size();
     requests.put(callId, request);
     sendTimesMs.put(callId, getTimeMs());
@@ -156,7 +161,11 @@ public final class ReplicaHarness {
                 getReplicas(host)
                     .onRequest(
                         connection,
-                        ClientMessage.newBuilder().setCallId(callId).setRequest(request).build()));
+                        ClientMessage.newBuilder()
+                            .setCallId(callId)
+                            .setRequest(request)
+                            .setAdmission(admission)
+                            .build()));
     return callId;
   }
 

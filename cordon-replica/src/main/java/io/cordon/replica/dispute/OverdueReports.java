@@ -13,13 +13,24 @@ import java.util.TreeMap;
 
 /** Finds the members that have not reported a checkpoint long after this member has. */
 public final class OverdueReports {
+  private static final long LOADING_GRACE_PERIODS = 15;
+
   /** By active time, the height up to which the log had accepted this member's reports. */
   private final TreeMap<Long, Long> ownHeights = new TreeMap<>();
 
   /** Exceeds the suspicion timeout, so that a silent host is convicted without a probe. */
   private final long delayMs;
 
-  public OverdueReports(Parameters parameters) {
+  /**
+   * For how long after this copy's start other members may still be loading the object's initial
+   * state. A host with 2 GB of such states needs over a minute.
+   */
+  private final long loadingMs;
+
+  private long firstActiveTimeMs = Long.MAX_VALUE;
+
+  public OverdueReports(Parameters parameters, boolean hasInitialState) {
+    loadingMs = hasInitialState ? LOADING_GRACE_PERIODS * parameters.getGracePeriodMs() : 0;
     delayMs = parameters.getSuspicionTimeoutMs() * 5L / 4;
   }
 
@@ -31,6 +42,7 @@ public final class OverdueReports {
     }
     Group group = role.getGroup();
     long activeTimeMs = clusterState.getActiveTimeMs();
+    firstActiveTimeMs = Math.min(firstActiveTimeMs, activeTimeMs);
     long ownHeight = Views.getReportedHeight(group, role.getReplicaId());
     if (ownHeights.isEmpty() || ownHeights.lastEntry().getValue() != ownHeight) {
       ownHeights.put(activeTimeMs, ownHeight);
@@ -39,10 +51,15 @@ public final class OverdueReports {
       return List.of();
     }
     ownHeights.headMap(due.getKey()).clear();
+    // A group that certifies nothing without those members does not wait for them.
+    boolean loading =
+        activeTimeMs - firstActiveTimeMs < loadingMs
+            && role.getLatestCheckpoint().getHeight() >= due.getValue();
     List<Long> replicaIds = new ArrayList<>();
     for (int i = 0; i < group.getReportedHeightsCount(); i++) {
       Member member = group.getView().getMembers(i);
       if (group.getReportedHeights(i) < due.getValue()
+          && !(loading && group.getReportedHeights(i) == 0)
           && !clusterState.isInLateDomain(member.getHost())) {
         replicaIds.add(member.getReplicaId());
       }

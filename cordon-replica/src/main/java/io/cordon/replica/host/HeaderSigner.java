@@ -19,6 +19,7 @@ public final class HeaderSigner {
   private static final int WAITS_PER_ROUND = 4;
 
   private final FeedMonitor feed;
+  private final LoadMonitor load;
 
   private final HostContext host;
   private final ReplicaOutputs outputs;
@@ -28,7 +29,8 @@ public final class HeaderSigner {
   private boolean flushDeferred;
   private boolean timerRunning;
 
-  HeaderSigner(HostContext host, ReplicaOutputs outputs, FeedMonitor feed) {
+  HeaderSigner(HostContext host, ReplicaOutputs outputs, FeedMonitor feed, LoadMonitor load) {
+    this.load = load;
     this.feed = feed;
     this.host = host;
     this.outputs = outputs;
@@ -36,10 +38,12 @@ public final class HeaderSigner {
 
   public void recordExecutionStart() {
     executionCount++;
+    load.setExecuting(true);
   }
 
   public void recordExecutionEnd() {
     executionCount--;
+    load.setExecuting(executionCount > 0);
     scheduleFlush();
   }
 

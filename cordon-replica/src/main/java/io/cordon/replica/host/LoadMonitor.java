@@ -26,6 +26,7 @@ public final class LoadMonitor {
   private static final double SAMPLE_WEIGHT = 0.125;
 
   private static final double BASE_LATENCY_PERIOD_MS = 4_000;
+  private static final double EXECUTION_PERIOD_MS = 500;
 
   /** Keeps the first seconds of an overload from raising the base latency much. */
   private static final double MAX_BASE_STEP_MS = 200;
@@ -41,9 +42,13 @@ public final class LoadMonitor {
   private long latestDelayMs;
   private double averageDelayMs;
   private boolean sampling;
+  private double executionShare;
+  private long executionChangedAtMs;
+  private boolean executing;
 
   LoadMonitor(Environment environment) {
     this.environment = environment;
+    executionChangedAtMs = environment.getMonotonicTimeMs();
   }
 
   /** Returns the latest sample, or the age of the pending one if that is greater. */
@@ -65,6 +70,24 @@ public final class LoadMonitor {
   public boolean isBusy() {
     scheduleSample();
     return averageDelayMs >= BUSY_DELAY_MS;
+  }
+
+  /** Records whether any of the host's copies has an execution task from now on. */
+  void setExecuting(boolean isExecuting) {
+    executionShare = computeExecutionShare();
+    executionChangedAtMs = environment.getMonotonicTimeMs();
+    executing = isExecuting;
+  }
+
+  /** Returns whether the host has had an execution task for most of the recent time. */
+  public boolean isMostlyExecuting() {
+    return computeExecutionShare() >= 0.5;
+  }
+
+  private double computeExecutionShare() {
+    long elapsedMs = environment.getMonotonicTimeMs() - executionChangedAtMs;
+    double target = executing ? 1 : 0;
+    return target + (executionShare - target) * StrictMath.exp(-elapsedMs / EXECUTION_PERIOD_MS);
   }
 
   /** Records whether requests wait for credits in the admission queue {@code queue}. */

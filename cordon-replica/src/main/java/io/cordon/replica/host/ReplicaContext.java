@@ -117,7 +117,7 @@ public final class ReplicaContext {
         .registerGauge(
             "replica_cached_batch_bytes", "Unexecuted batches in memory", batchCache::getByteCount);
     serviceFaults = new ServiceFaults(host.environment());
-    signer = new HeaderSigner(host, outputs, feed);
+    signer = new HeaderSigner(host, outputs, feed, load);
     transferPacer = new TransferPacer(load);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);

@@ -145,10 +145,14 @@ public final class AdmissionQueue {
     }
   }
 
+  /**
+   * One bundle's execution is a backlog on a host that is half idle too. If that host refused
+   * repeats, clients could not leave a slow proposer.
+   */
   private boolean hasIdleCapacity() {
     return !ordinaryCalls.isCongested()
         && !dominantCalls.isCongested()
-        && !isSaturated()
+        && !(context.load.isSaturated() || (isSaturated() && context.load.isMostlyExecuting()))
         && !window.isBlocked();
   }
 

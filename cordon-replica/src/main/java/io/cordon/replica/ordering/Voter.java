@@ -102,6 +102,13 @@ public final class Voter {
     if (!context.hasValidExpiry(batch)) {
       return;
     }
+    if (batches.findBatch(digest) instanceof StoredBatch known
+        && known.authenticated
+        && batches.isDurable(known)) {
+      // A late member is usually short of processor time, and signatures would prove nothing new.
+      submitDemandedVote(known);
+      return;
+    }
     ClientDirectory clients = context.clusterState.getClients();
     context.batchQueue.addJob(
         batch.getProposerReplicaId(),

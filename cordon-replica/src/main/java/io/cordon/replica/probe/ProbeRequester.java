@@ -120,9 +120,15 @@ public final class ProbeRequester {
       if (urgent || hasGap || (stalled && isWithinBudget())) {
         fullRate = Math.ceilDiv(context.getRoster().getActiveDomains().size(), TICKS_PER_ROTATION);
       }
-      requestCredit +=
-          Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS)
-              / (urgent ? 1 : context.getLoadFactor());
+      double rate = Math.min(fullRate, 2.0 * overdueTicks / RAMP_TICKS);
+      if (!urgent && rate > 0) {
+        rate *=
+            context
+                    .requesterBudget()
+                    .acquireRateShare(copy.getObject(), context.getNowMs() / TICK_MS)
+                / context.getLoadFactor();
+      }
+      requestCredit += rate;
     }
     Set<Integer> domains = takeDomains(stalled);
     if (!domains.isEmpty()) {

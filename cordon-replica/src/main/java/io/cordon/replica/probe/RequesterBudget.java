@@ -13,6 +13,12 @@ import java.util.Map;
 public final class RequesterBudget {
   private static final long URGENCY_LIFETIME_MS = 500;
 
+  /**
+   * A host's objects share the rate of this many. A slow member stalls a whole copyset, and probes
+   * for each of its objects would keep that member saturated. See journal/slow-hosts.md.
+   */
+  private static final double FULL_RATE_OBJECTS = 2;
+
   /** The objects in which the local witness has found a member late since its last delivery. */
   private final BitSet lateObjects = new BitSet();
 
@@ -20,6 +26,12 @@ public final class RequesterBudget {
   private final BitSet askedDomains = new BitSet();
 
   private final Map<Integer, Long> silenceEndMsByObject = new HashMap<>();
+
+  /** The objects that have asked in {@link #sharedTick}, and their number in the tick before. */
+  private final BitSet sharingObjects = new BitSet();
+
+  private int sharingCount;
+  private long sharedTick;
   private long askedTick;
   private int urgentObject;
   private long urgentEndMs = Long.MIN_VALUE;
@@ -43,6 +55,20 @@ public final class RequesterBudget {
     urgentObject = object;
     urgentEndMs = nowMs + URGENCY_LIFETIME_MS;
     return true;
+  }
+
+  /**
+   * Records that {@code object} asks other domains in {@code tick}, and returns the share of the
+   * full rate that it may use.
+   */
+  double acquireRateShare(int object, long tick) {
+    if (tick != sharedTick) {
+      sharingCount = tick == sharedTick + 1 ? sharingObjects.cardinality() : 0;
+      sharingObjects.clear();
+      sharedTick = tick;
+    }
+    sharingObjects.set(object);
+    return Math.min(1, FULL_RATE_OBJECTS / Math.max(sharingCount, sharingObjects.cardinality()));
   }
 
   void setLate(int object, boolean late) {
