@@ -1,15 +1,22 @@
 package io.cordon.storage;
 
+import static io.cordon.protocol.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +26,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogIndex {
   /** A value that was current when it was written to its segment. */
-  record WrittenValue(StorageKey key, ValueSource.OnDisk source) {}
+  record WrittenValue(Slot slot, ValueSource.OnDisk source) {}
 
-  private final NavigableMap<StorageKey, ValueSource> sources = new TreeMap<>();
+  /** One key, from its first put to its deletion. The writer and the compactor need no lookup. */
+  static final class Slot {
+    private final StorageKey key;
+
+    /** Null once the key is deleted. */
+    private @Nullable ValueSource source;
+
+    private Slot(StorageKey key) {
+      this.key = key;
+    }
+  }
+
+  /**
+   * By table, partition and sequence. Most accesses are to a partition's last keys, so a small tree
+   * for each touches less memory than one for all.
+   */
+  private final Map<Table, Map<Long, NavigableMap<Long, Slot>>> slotsByTable =
+      new EnumMap<>(Table.class);
+
+  /** The slot of each queued put, in the order of the queue. */
+  private final Queue<Slot> unwrittenSlots = new ArrayDeque<>();
+
   private final Map<Long, List<WrittenValue>> valuesBySegment = new HashMap<>();
   private final WriteQueue queue;
   private long liveBytes;
@@ -31,9 +59,7 @@ final class LogIndex {
   }
 
   synchronized void putValue(StorageKey key, ByteString value) {
-    LogRecord.Put record = new LogRecord.Put(key, value);
-    setSource(key, new ValueSource.InMemory(record));
-    queue.addRecord(record);
+    queueValue(openSlot(key), value);
   }
 
   synchronized void deleteRange(LogRecord.DeleteRange range) {
@@ -44,14 +70,19 @@ final class LogIndex {
 
   /** Reads under the lock, so that compaction cannot recycle the segment meanwhile. */
   synchronized @Nullable ByteString getValue(StorageKey key) throws IOException {
-    ValueSource source = sources.get(key);
-    return source == null ? null : source.readValue();
+    NavigableMap<Long, Slot> slots = getPartitions(key.table()).get(key.partition());
+    return slots != null && slots.get(key.sequence()) instanceof Slot slot
+        ? requireNonNull(slot.source).readValue()
+        : null;
   }
 
+  /** Returns the keys in ascending order. */
   synchronized List<StorageKey> listKeys(Table table) {
-    StorageKey firstKey = new StorageKey(table, Long.MIN_VALUE, Long.MIN_VALUE);
-    StorageKey lastKey = new StorageKey(table, Long.MAX_VALUE, Long.MAX_VALUE);
-    return new ArrayList<>(sources.subMap(firstKey, true, lastKey, true).keySet());
+    List<StorageKey> keys = new ArrayList<>();
+    for (NavigableMap<Long, Slot> slots : new TreeMap<>(getPartitions(table)).values()) {
+      slots.values().forEach(slot -> keys.add(slot.key));
+    }
+    return keys;
   }
 
   /** Returns the size of a log that holds the current values and nothing else. */
@@ -59,36 +90,51 @@ final class LogIndex {
     return liveBytes;
   }
 
-  /** Drops the value of {@code record} from memory, unless a later change already replaced it. */
+  /**
+   * Drops the value of {@code record}, the oldest unwritten put, from memory, unless a later change
+   * already replaced it.
+   */
   @SuppressWarnings("ReferenceEquality") // An equal later put is a different record in the log.
   synchronized void markWritten(LogRecord.Put record, ValueSource.OnDisk source) {
-    if (sources.get(record.key()) instanceof ValueSource.InMemory current
-        && current.record() == record) {
-      setLocation(record.key(), source);
+    Slot slot = unwrittenSlots.remove();
+    checkInvariant(
+        slot.key == record.key(), "the put of %s was written out of order", record.key());
+    if (slot.source instanceof ValueSource.InMemory current && current.record() == record) {
+      setLocation(slot, source);
     }
   }
 
   /** Applies a put that is already in the log. */
   synchronized void setLocation(StorageKey key, ValueSource.OnDisk source) {
-    setSource(key, source);
+    setLocation(openSlot(key), source);
+  }
+
+  private void setLocation(Slot slot, ValueSource.OnDisk source) {
+    setSource(slot, source);
     valuesBySegment
         .computeIfAbsent(source.segment().getId(), _ -> new ArrayList<>())
-        .add(new WrittenValue(key, source));
+        .add(new WrittenValue(slot, source));
   }
 
   /** Applies a deletion without queueing it. Returns whether any key existed. */
   synchronized boolean removeKeys(LogRecord.DeleteRange range) {
     StorageKey firstKey = range.firstKey();
-    if (firstKey.sequence() > range.lastSequence()) {
+    Map<Long, NavigableMap<Long, Slot>> partitions = getPartitions(firstKey.table());
+    NavigableMap<Long, Slot> slots = partitions.get(firstKey.partition());
+    if (slots == null || firstKey.sequence() > range.lastSequence()) {
       return false;
     }
-    StorageKey lastKey =
-        new StorageKey(firstKey.table(), firstKey.partition(), range.lastSequence());
-    Map<StorageKey, ValueSource> removed = sources.subMap(firstKey, true, lastKey, true);
-    boolean existed = !removed.isEmpty();
-    removed.values().forEach(source -> liveBytes -= getRecordBytes(source));
-    removed.clear();
-    return existed;
+    int previousCount = slots.size();
+    Iterator<Slot> removed =
+        slots.subMap(firstKey.sequence(), true, range.lastSequence(), true).values().iterator();
+    while (removed.hasNext()) {
+      setSource(removed.next(), /* source= */ null);
+      removed.remove();
+    }
+    if (slots.isEmpty()) {
+      partitions.remove(firstKey.partition());
+    }
+    return slots.size() < previousCount;
   }
 
   /** Returns, once, every value that can still be current in a segment that is complete. */
@@ -97,7 +143,7 @@ final class LogIndex {
   }
 
   synchronized boolean isCurrent(WrittenValue value) {
-    return value.source().equals(sources.get(value.key()));
+    return value.source().equals(value.slot().source);
   }
 
   /**
@@ -105,16 +151,34 @@ final class LogIndex {
    */
   synchronized void relocateValue(WrittenValue value, ByteString bytes) {
     if (isCurrent(value)) {
-      putValue(value.key(), bytes);
+      queueValue(value.slot(), bytes);
     }
   }
 
-  private void setSource(StorageKey key, ValueSource source) {
-    ValueSource previous = sources.put(key, source);
-    liveBytes += getRecordBytes(source) - (previous == null ? 0 : getRecordBytes(previous));
+  private void queueValue(Slot slot, ByteString value) {
+    LogRecord.Put record = new LogRecord.Put(slot.key, value);
+    setSource(slot, new ValueSource.InMemory(record));
+    unwrittenSlots.add(slot);
+    queue.addRecord(record);
   }
 
-  private static long getRecordBytes(ValueSource source) {
-    return (long) LogRecord.PUT_HEADER_BYTES + source.getValueBytes();
+  private Slot openSlot(StorageKey key) {
+    NavigableMap<Long, Slot> slots =
+        getPartitions(key.table()).computeIfAbsent(key.partition(), _ -> new TreeMap<>());
+    Slot created = new Slot(key);
+    return Objects.requireNonNullElse(slots.putIfAbsent(key.sequence(), created), created);
+  }
+
+  private Map<Long, NavigableMap<Long, Slot>> getPartitions(Table table) {
+    return slotsByTable.computeIfAbsent(table, _ -> new HashMap<>());
+  }
+
+  private void setSource(Slot slot, @Nullable ValueSource source) {
+    liveBytes += getRecordBytes(source) - getRecordBytes(slot.source);
+    slot.source = source;
+  }
+
+  private static long getRecordBytes(@Nullable ValueSource source) {
+    return source == null ? 0 : (long) LogRecord.PUT_HEADER_BYTES + source.getValueBytes();
   }
 }
