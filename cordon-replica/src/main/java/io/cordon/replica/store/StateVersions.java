@@ -31,8 +31,13 @@ public final class StateVersions {
   /** Execution units bound the size of the pages that a batch has changed. */
   private static final long DUE_UNITS = 16 << 20;
 
-  /** A small state that is rewritten all the time would otherwise keep the disk busy. */
-  private static final long MIN_WRITE_INTERVAL_MS = 500;
+  /**
+   * A busy state changes the same pages and groups again within this time, and a version writes
+   * each once. A replay grows by at most this much of the copy's load. See journal/batch-cost.md.
+   */
+  private static final long MIN_WRITE_INTERVAL_MS = 4_000;
+
+  private static final long WRITE_RETRY_DELAY_MS = 500;
 
   /** Lets a worker finish with a state that the copy has just dropped. */
   private static final long DELETION_DELAY_MS = 1_000;
@@ -101,7 +106,7 @@ public final class StateVersions {
       pages.queueWrite(
           () -> pages.states.writeState(candidate.state),
           _ -> addVersion(candidate),
-          () -> environment.schedule(MIN_WRITE_INTERVAL_MS, () -> writing = false));
+          () -> environment.schedule(WRITE_RETRY_DELAY_MS, this::allowRetry));
     }
   }
 
@@ -162,6 +167,11 @@ public final class StateVersions {
   private boolean isDue(Candidate candidate) {
     return candidate.logBytes - writtenLogBytes >= DUE_LOG_BYTES
         || candidate.units - writtenUnits >= DUE_UNITS;
+  }
+
+  private void allowRetry() {
+    writing = false;
+    nextWriteMs = Long.MIN_VALUE;
   }
 
   private void addVersion(Candidate candidate) {
