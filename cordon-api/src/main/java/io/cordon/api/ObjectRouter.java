@@ -6,6 +6,9 @@ import java.security.NoSuchAlgorithmException;
 
 /** The mapping from routing keys to objects, shared by clients and services. */
 public final class ObjectRouter {
+  /** It is only cloned, which costs much less than a lookup of the provider. */
+  private static final MessageDigest SHA_256 = createSha256();
+
   private ObjectRouter() {}
 
   /**
@@ -17,8 +20,16 @@ public final class ObjectRouter {
       throw new IllegalArgumentException("objectCount must be positive, got " + objectCount);
     }
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(routingKey);
+      byte[] digest = ((MessageDigest) SHA_256.clone()).digest(routingKey);
       return (int) Long.remainderUnsigned(ByteBuffer.wrap(digest).getLong(), objectCount);
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("the platform's SHA-256 must be cloneable", e);
+    }
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the Java platform must provide SHA-256", e);
     }

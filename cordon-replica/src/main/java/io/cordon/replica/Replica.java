@@ -200,6 +200,21 @@ final class Replica implements ExecutionPipeline.Listener {
     handleProgress();
   }
 
+  /** Returns whether the copy needs this tick. An idle one has no short timeout running. */
+  boolean tryStartTick() {
+    return ++tickCount % COMPACTION_TICKS == 0
+        || !(role.isHolder()
+            && execution.isIdle()
+            && proposer.isIdle()
+            && endorsements.isIdle()
+            && responder.isIdle()
+            && requester.isIdle()
+            && headerDisputes.isIdle()
+            && !voter.mayHaveDueVote()
+            && fetcher.getMissingMs() == 0
+            && role.getGroup().getDisputedHeightsCount() == 0);
+  }
+
   void handleTick() {
     order.extendChain();
     execution.handleTick();
@@ -225,7 +240,7 @@ final class Replica implements ExecutionPipeline.Listener {
     joiner.requestJoin();
     headerDisputes.handleTick();
     checkpointDispute.handleTick();
-    if (++tickCount % COMPACTION_TICKS == 0) {
+    if (tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
       compactor.compactCopy(
           execution.getReleasedHeight(), changes.getMaxSnapshotHeight(role.getObject()));

@@ -54,6 +54,9 @@ final class ReplicaSet {
   /** It is repeated with the resignations that it explains. */
   private @Nullable MemoryReport memoryReport;
 
+  /** An immutable list of {@link #copiesByObject}, or null after a change. */
+  private @Nullable List<Replica> allCopies;
+
   private long nextResignationMs = Long.MIN_VALUE;
 
   private boolean placementSeen;
@@ -86,9 +89,10 @@ final class ReplicaSet {
   }
 
   List<Replica> listCopies() {
-    List<Replica> copies = new ArrayList<>();
-    copiesByObject.values().forEach(copies::addAll);
-    return copies;
+    if (allCopies == null) {
+      allCopies = copiesByObject.values().stream().flatMap(List::stream).toList();
+    }
+    return allCopies;
   }
 
   @Nullable Replica findMember(int object) {
@@ -128,10 +132,15 @@ final class ReplicaSet {
       reconcileObjects();
     }
     for (Replica copy : listCopies()) {
-      if (!RetirementPolicy.isAbandoned(copy)) {
-        copy.handleTick();
+      if (copy.tryStartTick()) {
+        if (!RetirementPolicy.isAbandoned(copy)) {
+          copy.handleTick();
+        }
+        reviewCopy(copy);
+      } else if (copy.role.isMember()) {
+        // Its rates are averages over ticks.
+        copy.proposer.admission.handleTick();
       }
-      reviewCopy(copy);
     }
     // A host that was added after genesis can first see a state that does not list it.
     Roster roster = context.clusterState.getRoster();
@@ -203,7 +212,19 @@ final class ReplicaSet {
 
   private void reconcileObjects() {
     BitSet objects = context.clusterState.getPlacedObjects(context.localHost);
-    copiesByObject.keySet().forEach(objects::set);
+    // Nothing is left to do for an object whose only copy is a holder in the current group.
+    copiesByObject.forEach(
+        (object, copies) ->
+            objects.set(
+                object,
+                copies.size() > 1
+                    || !resignedIds.isEmpty()
+                    || !copies.getFirst().role.isHolder()
+                    || !copies
+                        .getFirst()
+                        .role
+                        .getGroup()
+                        .equals(context.clusterState.getGroup(object))));
     for (int object : objects.stream().toArray()) {
       Group group = context.clusterState.getGroup(object);
       for (Replica copy : getCopies(object)) {
@@ -327,6 +348,7 @@ final class ReplicaSet {
     List<Replica> copies = new ArrayList<>(getCopies(copy.role.getObject()));
     copies.add(copy);
     copiesByObject.put(copy.role.getObject(), List.copyOf(copies));
+    allCopies = null;
     return copy;
   }
 
@@ -406,6 +428,7 @@ final class ReplicaSet {
     int object = copy.role.getObject();
     List<Replica> others = getCopies(object).stream().filter(other -> other != copy).toList();
     copiesByObject.compute(object, (_, _) -> others.isEmpty() ? null : others);
+    allCopies = null;
   }
 
   private void resignId(int object, long replicaId, String reason) {

@@ -200,17 +200,21 @@ final class RetirementPolicy {
    * capacityBytes}. A copy that has its state never resigns for space, so no group loses a holder.
    */
   static @Nullable Replica selectExcessCandidate(List<Replica> copies, long capacityBytes) {
-    if (copies.stream().filter(RetirementPolicy::isActive).mapToLong(Replica::getStateBytes).sum()
-        <= capacityBytes) {
-      return null;
-    }
     return copies.stream()
-        .filter(copy -> copy.role.isCandidate() && copy.getStateBytes() > 0)
         .filter(copy -> copy.loader.isDownloading() || copy.loader.isReadingFile())
+        .filter(copy -> copy.role.isCandidate() && copy.getStateBytes() > 0)
         .max(
             Comparator.<Replica, Boolean>comparing(copy -> copy.role.isSpare())
                 .thenComparingLong(copy -> copy.store.getRecord().getCommitIndex()))
+        .filter(_ -> countActiveBytes(copies) > capacityBytes)
         .orElse(null);
+  }
+
+  private static long countActiveBytes(List<Replica> copies) {
+    return copies.stream()
+        .filter(RetirementPolicy::isActive)
+        .mapToLong(Replica::getStateBytes)
+        .sum();
   }
 
   static boolean isActive(Replica copy) {

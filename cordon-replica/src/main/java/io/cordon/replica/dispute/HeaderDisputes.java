@@ -116,6 +116,10 @@ public final class HeaderDisputes {
     disputes.values().forEach(this::advanceDispute);
   }
 
+  public boolean isIdle() {
+    return disputes.isEmpty();
+  }
+
   private @Nullable Key findNewKey(SignedHeader header) {
     int host = header.getSignature().getHost();
     if (!context.canAccuse(host) || !(classifyHeader(header) instanceof Kind kind)) {

@@ -209,6 +209,10 @@ public final class EndorsementRequester {
     }
   }
 
+  public boolean isIdle() {
+    return receiptDemands.isEmpty() && checkpointDemand == null;
+  }
+
   /** Returns the memory of the cached proofs. */
   public long countProofBytes() {
     return proofs.countMemoryBytes();

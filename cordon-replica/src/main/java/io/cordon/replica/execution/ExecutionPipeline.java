@@ -289,6 +289,14 @@ public final class ExecutionPipeline {
     return blockedTicks > 0 && !isFaulted() && isConfigLoaded(executedHeight + 1);
   }
 
+  /** Returns whether every ordered height is executed, so that a tick would change nothing. */
+  public boolean isIdle() {
+    return task == null
+        && blockedTicks == 0
+        && hasReachedCatchUpHeight()
+        && executedHeight == order.getOrderedHeight();
+  }
+
   public boolean isExecuting() {
     return task != null;
   }

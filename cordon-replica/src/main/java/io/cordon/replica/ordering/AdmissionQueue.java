@@ -101,7 +101,7 @@ public final class AdmissionQueue {
     window.setBacklogged(getWaitingCount() > 0 || isOverloaded());
   }
 
-  void handleTick() {
+  public void handleTick() {
     long nowMs = context.getNowMs();
     if (localDelayMs.getAsLong() >= BACKLOG_DELAY_MS) {
       lastBacklogMs = nowMs;

@@ -234,6 +234,11 @@ public final class Proposer {
     admission.refuseCalls(NOT_MEMBER);
   }
 
+  /** Returns whether the copy has no call and no batch of its own. */
+  public boolean isIdle() {
+    return pendingBatches.isEmpty() && !calls.hasWaitingCalls() && admission.getWaitingCount() == 0;
+  }
+
   public int getUnansweredCount() {
     return calls.getUnansweredCount();
   }

@@ -58,6 +58,9 @@ public final class Voter {
 
   private final Map<Integer, RoundBucket> tokensByDomain = new HashMap<>();
 
+  /** No vote of {@link #nextVotes} is due before this time. */
+  private long earliestDueMs = Long.MAX_VALUE;
+
   public Voter(
       ReplicaContext context, ReplicaRole role, BatchStore batches, ExecutionPipeline execution) {
     this.context = context;
@@ -141,7 +144,13 @@ public final class Voter {
       nextVotes.replaceAll((_, _) -> FIRST_VOTE);
       List.copyOf(demandedBatches).forEach(this::submitDemandedVote);
     }
+    earliestDueMs = Long.MAX_VALUE;
     nextVotes.replaceAll(this::submitIfDue);
+  }
+
+  /** Returns false if {@link #repeatVotes} has nothing to submit yet. */
+  public boolean mayHaveDueVote() {
+    return earliestDueMs <= context.getNowMs();
   }
 
   private boolean isValidProposal(int host, Batch batch, ByteString tags) {
@@ -178,10 +187,12 @@ public final class Voter {
     // Repeats leave half of the tokens to new batches.
     if (vote.dueMs() > context.getNowMs()
         || !trySubmitVote(stored, vote.equals(FIRST_VOTE) ? 0 : BURST_VOTES / 2)) {
+      earliestDueMs = Math.min(earliestDueMs, vote.dueMs());
       return vote;
     }
     long delayMs =
         Math.max(2 * vote.delayMs(), context.feed.getRepeatIntervalMs(REPEAT_INTERVAL_MS));
+    earliestDueMs = Math.min(earliestDueMs, context.getNowMs() + delayMs);
     return new NextVote(context.getNowMs() + delayMs, delayMs);
   }
 

@@ -94,6 +94,11 @@ public final class ProbeRequester {
     }
   }
 
+  /** Returns whether nothing has been overdue for long enough to end the ramp of requests. */
+  public boolean isIdle() {
+    return overdueTicks == 0;
+  }
+
   /** Call it once a tick. */
   public void askWitnesses(Overdue overdue) {
     boolean hasGap = copy.getMissingMs() >= MIN_GAP_MS;

@@ -116,10 +116,17 @@ public final class Responder {
 
   /** Sends what has become available since the last call. */
   public void answerDemands() {
+    if (isIdle()) {
+      return;
+    }
     demandsByDomain.values().removeIf(open -> open.expiryMs < context.getNowMs());
     demandsByDomain.values().forEach(this::answerDemand);
     reservations.keySet().removeIf(reservation -> !isCurrent(reservation));
     reservations.forEach(this::startVote);
+  }
+
+  public boolean isIdle() {
+    return demandsByDomain.isEmpty() && reservations.isEmpty();
   }
 
   private void answerDemand(OpenDemand open) {

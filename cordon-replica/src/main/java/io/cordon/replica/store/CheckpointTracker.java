@@ -5,6 +5,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
 import java.util.ArrayDeque;
@@ -63,6 +64,11 @@ public final class CheckpointTracker {
   /** The highest state that was dropped before the listed checkpoints were known. */
   private long droppedWithoutGroupHeight = -1;
 
+  /** The inputs of the last comparison. The group is null if another input has changed since. */
+  private @Nullable Group comparedGroup;
+
+  private long comparedHeight;
+
   public CheckpointTracker(ReplicaRole role, OrderLog order) {
     this.role = role;
     this.order = order;
@@ -70,16 +76,27 @@ public final class CheckpointTracker {
 
   public void addBaseState(long height, ObjectState state) {
     states.put(height, state);
+    comparedGroup = null;
   }
 
   public void recordExecuted(OrderEntry entry, ObjectState state) {
     if (entry.getCheckpoint()) {
       states.put(entry.getHeight(), state);
     }
+    if (entry.getCheckpoint() || entry.getHeight() <= role.getLatestCheckpoint().getHeight()) {
+      comparedGroup = null;
+    }
   }
 
   /** Compares the listed checkpoints that execution has reached, and drops unneeded states. */
+  @SuppressWarnings("ReferenceEquality")
   public void compareCheckpoints() {
+    long height = Math.min(order.getConfirmedHeight(), role.getLatestCheckpoint().getHeight());
+    if (comparedGroup == role.getGroup() && comparedHeight == height) {
+      return;
+    }
+    comparedGroup = role.getGroup();
+    comparedHeight = height;
     Checkpoint agreed = null;
     Checkpoint disputed = null;
     for (Checkpoint checkpoint : role.getGroup().getCheckpointsList()) {
@@ -132,6 +149,7 @@ public final class CheckpointTracker {
       return null;
     }
     Pin pin = pinsByHost.get(host);
+    comparedGroup = null;
     pinsByHost.put(
         host,
         pin != null && pin.height() == height
@@ -295,12 +313,22 @@ public final class CheckpointTracker {
   }
 
   private boolean isListedOrPinned(long height) {
-    return role.getGroup().getCheckpointsList().stream().anyMatch(c -> c.getHeight() == height)
-        || isPinned(height);
+    Group group = role.getGroup();
+    for (int index = group.getCheckpointsCount() - 1; index >= 0; index--) {
+      if (group.getCheckpoints(index).getHeight() == height) {
+        return true;
+      }
+    }
+    return isPinned(height);
   }
 
   private boolean isPinned(long height) {
-    return auditSamples.stream().anyMatch(sample -> sample.height() == height)
-        || pinsByHost.values().stream().anyMatch(pin -> pin.height() == height);
+    for (Sample sample : auditSamples) {
+      if (sample.height() == height) {
+        return true;
+      }
+    }
+    return !pinsByHost.isEmpty()
+        && pinsByHost.values().stream().anyMatch(pin -> pin.height() == height);
   }
 }

@@ -60,6 +60,8 @@ public final class ReplicaRole {
     if (!newGroup.equals(group)) {
       applyGroup(newGroup);
     }
+    // Later comparisons with the same instance take constant time.
+    group = newGroup;
   }
 
   private void applyGroup(Group newGroup) {

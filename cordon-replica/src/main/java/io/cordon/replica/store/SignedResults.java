@@ -46,6 +46,7 @@ public final class SignedResults {
   /** Returns whether the copy has signed its present result at {@code height} before. */
   public boolean isSigned(long height) {
     return order.findHeader(height) instanceof ResultHeader header
+        && hasSignedResult(height)
         && order.getPosition(height).signedDigests.contains(hashHeader(header));
   }
 
