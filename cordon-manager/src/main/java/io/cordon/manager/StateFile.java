@@ -11,6 +11,7 @@ import io.cordon.execution.StateChunk;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.storage.PageCache;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -90,7 +91,10 @@ public final class StateFile {
     }
   }
 
-  /** Returns a reader that opens {@code file} for each chunk, and so needs no closing. */
+  /**
+   * Returns a reader that opens {@code file} for each chunk, and so needs no closing. It evicts
+   * what it has read from the kernel's cache, where that would displace the imported pages.
+   */
   static ChunkReader createReader(Path file) {
     return new ChunkReader() {
       private long offset;
@@ -102,6 +106,7 @@ public final class StateFile {
           input.skipNBytes(offset);
           ByteString chunk = readChunk(input);
           offset += Integer.BYTES + chunk.size();
+          PageCache.evictPages(file, offset);
           return chunk;
         } catch (EOFException e) {
           throw new InvalidFileException(file, "is truncated");

@@ -13,7 +13,7 @@ import java.nio.file.Path;
  * virtual machine, a write to a page that was never touched costs several times as much. See
  * journal/transfer-cost.md.
  */
-final class PageCache {
+public final class PageCache {
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
@@ -25,7 +25,7 @@ final class PageCache {
    * Evicts the clean pages before {@code endOffset}. The page that an append at that offset changes
    * stays. This is advice, so a failure is ignored.
    */
-  static void evictPages(Path file, long endOffset) {
+  public static void evictPages(Path file, long endOffset) {
     long byteCount = endOffset - endOffset % MAX_PAGE_BYTES;
     if (!IS_LINUX || byteCount == 0) {
       return;
