@@ -43,7 +43,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads the files that release 0.1.0 wrote. */
+/** Reads the files that earlier releases wrote, by default 0.1.0. */
 class ReleasedFilesTest {
   private static final Path FIXTURES = Path.of("../test-vectors/release-0.1.0");
   private static final Path GENESIS = FIXTURES.resolve("genesis.json");
@@ -74,6 +74,13 @@ class ReleasedFilesTest {
     }
     assertThat(runCommand(VERIFY, GENESIS, getReceiptFile("authorize")).parseJson().path("request"))
         .isEqualTo(readReceipt("authorize").path("request"));
+  }
+
+  @Test
+  void theEpochFileOfRelease030Verifies() throws IOException {
+    Path genesis = FIXTURES.resolveSibling("release-0.3.0/genesis.json");
+    assertThat(ClusterFiles.readIdentityWithEpochs(genesis).getKnownChain().getRoster().getEpoch())
+        .isEqualTo(1);
   }
 
   @Test

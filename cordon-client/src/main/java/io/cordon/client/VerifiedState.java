@@ -112,7 +112,7 @@ public final class VerifiedState {
       ByteString headsRoot = MessageDigests.buildHeadsTree(reply.getHeadsList()).getRoot();
       checkDigest("heads", headsRoot, summary.getHeadsRoot());
       ByteString globalStateDigest = MessageDigests.hashGlobalState(reply.getGlobalState());
-      checkDigest("global state", globalStateDigest, summary.getGlobalStateDigest());
+      checkDigest("global state", globalStateDigest, summary.getStandingDigest());
     }
     CertifiedState details = detailed ? reply : null;
     if (reusable != null && reusable.views.getRoot().equals(summary.getViewsRoot())) {

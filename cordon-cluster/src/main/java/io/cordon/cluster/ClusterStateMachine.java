@@ -354,7 +354,7 @@ public final class ClusterStateMachine {
             .setMembershipDigest(state.roster.getDigest())
             .setViewsRoot(MessageDigests.buildViewsTree(views).getRoot())
             .setHeadsRoot(MessageDigests.buildHeadsTree(heads).getRoot())
-            .setGlobalStateDigest(MessageDigests.hashGlobalState(globalState))
+            .setStandingDigest(MessageDigests.hashGlobalState(globalState))
             .setHistoryLength(state.progress.getHistoryLength())
             .setHistoryDigest(state.progress.getHistoryDigest())
             .setRequiresEndorsements(requiresEndorsements)
