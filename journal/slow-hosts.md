@@ -57,8 +57,10 @@ Under `silent`, the two hottest copysets had 43% of the failures, although their
 
 ## Second run
 
-**Question.** What do 960 hosts and 1,000 objects hold, and do they recover as 400 do? The only earlier trial of that size, with 0.1.0, certified 1% of its requests. The validators then get the votes of three times
-as many hosts, which no single machine can supply. On 400 of the same machines: does the change feed keep up with the reference deployment, and how long do operator commands take there?
+A cluster of 960 hosts was not available, so that size has still not run.
+
+**Question.** On 400 hosts: does the main job fail no request with 100 million prescriptions? What do 28 copies, which need no proofs, gain under `silent`, and cost without it?
+Does the change feed keep up with the reference deployment, and how long do operator commands take there?
 
 ## Not built
 
