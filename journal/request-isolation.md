@@ -31,7 +31,7 @@ Lazy initializers were rejected on paper. One that runs inside a request sees th
 | The JDK's copy of an enum's `values()` | Filled at load, because that call counts steps |
 | System properties, security providers, default locale, classes defined at run time, the jar's own bootstrap methods | Refused under containment version 2 |
 
-The snapshot applies to all containment versions: a host of any release could have been restarted before any request, so it selects one of the executions that they allowed.
+Apart from [heights of earlier releases](bugs/replay-after-upgrade.md), the snapshot applies to all containment versions: a host of any release could have been restarted before any request, so it selects one of the executions that they allowed.
 Version 1 keeps its second attempt, now deterministic, so that replays agree with 0.3.0's receipts. Version 2 has one attempt.
 The run in a new class loader and the verifiers' `CacheCheck` are deleted, so a liar no longer escapes through a request that exceeds a limit.
 
@@ -64,7 +64,7 @@ These are the steps of one request in five class loaders:
 One step suffices. A service that parses as many records as the client asks for reaches the limit with about 540 of the second row, and no rule says how much it must charge for each.
 A client finds the last accepted size by bisection, in 24 requests. In a test, one correct host then built valid evidence against another.
 
-`StepLimitObserver` now makes accusers and corroborators reject evidence with a request above half of the step limit. So a liar escapes again in such a batch, which P3 allows. Hosts whose steps differ by a factor of two are not protected.
+`StepLimitObserver` ([since replaced](bugs/replay-after-upgrade.md#evidence)) made accusers and corroborators reject evidence with a request above half of the step limit. So a liar escapes again in such a batch, which P3 allows. Hosts whose steps differ by a factor of two are not protected.
 The disagreement itself stayed open until [jars got their own JVM](service-process.md): every threshold has a boundary, and the JDK's own uses of identity hashes cannot be instrumented.
 It needs only a hostile client, and may have a fix: with the heap restored, steps differ little, so the gap between two limits of the fourth option could work.
 

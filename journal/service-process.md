@@ -33,8 +33,9 @@ That version no longer limits garbage, because that limit only protected the man
 
 A call is repeated, with its writes discarded, if the process ends or its heap is full, since another object's request can be the cause. After three attempts the replica stops, and signs nothing.
 
-Every containment version runs there, so an upgraded cluster needs no operator change: constant hashes are one of the executions that earlier releases allowed, although [not one that occurred](#what-remains).
-Those releases can have signed the other outcome at the limit, and hostile domains can keep such a header. So evidence near the limit is still rejected under versions 0 and 1.
+Every containment version runs there, so an upgraded cluster needs no operator change. Only [heights of earlier releases](bugs/replay-after-upgrade.md) do not.
+
+The child deletes its temporary directory when the parent ends. If both were killed, 228 KB stayed behind. The parent now locks a file in it, and the next parent deletes its user's unlocked directories (`ProcessDirectoryTest`).
 
 `service check` repeats its requests in a service process that only interprets, to find results that depend on the compiler.
 
@@ -46,10 +47,9 @@ Those releases can have signed the other outcome at the limit, and hostile domai
 | Branches on the name of a lambda's or a proxy's class, which has an address or a counter | The same. It is a rule now. |
 | Runs on two JDK builds that call its methods a different number of times, as after a change of a sorting algorithm | Hosts could differ at the limit. Not observed: only 25.0.3 was run. |
 | Keeps more live data than the process's heap, or stays in the JDK without taking steps | The object stops, without a wrong result. A full heap depends on the collector and on other requests, so it cannot be a result. |
-| Hashes keys by identity and compares them in its own `equals`, as Guava's `Equivalence.identity().wrap` does | All keys collide, so a table of N takes about N² / 2 steps, and a large static one may not load within 20 s. 0.3.0 allowed such keys, so a request that it executed can replay as a rejection. |
+| Hashes keys by identity and compares them in its own `equals`, as Guava's `Equivalence.identity().wrap` does | All keys collide, so a table of N takes about N² / 2 steps, and a large static one may not load within 20 s. Earlier releases allowed such keys, so the changelog lists this break. |
 
-The last row was run once, at f526a699. `service check` passed with 4,000 keys and failed with 4,200, where that of 0.3.0 passed. Five managers of 0.3.0 executed a request with 5,000 keys, and were then upgraded in place.
-The replay contradicted the signed result, the group lost all its members, and the object refused requests. No domain was excluded. `restore cluster` from the backup of 0.3.0 replays nothing, and kept all three writes.
+The last row was run once, at f526a699. `service check` passed with 4,000 keys and failed with 4,200, where that of 0.3.0 passed.
 
 ## Cost
 

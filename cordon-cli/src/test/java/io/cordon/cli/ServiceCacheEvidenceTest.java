@@ -22,16 +22,20 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongExecution;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each {@link ServiceCatalog} stands for one host, with its own caches. */
 class ServiceCacheEvidenceTest {
@@ -60,6 +64,7 @@ class ServiceCacheEvidenceTest {
 
   @TempDir Path directory;
   private int containmentVersion = ServiceJar.CONTAINMENT_VERSION;
+  private boolean isBeforeUpgrade;
   private ServiceVersion version;
   private TestCluster cluster;
   private BatchExecutor executor;
@@ -138,9 +143,64 @@ class ServiceCacheEvidenceTest {
 
     containmentVersion = 1;
     installJar(LOOKUPS_AND_LOOP);
-    assertThat(accuseWrongRoot(createInput("1000000")).hasWrongExecution()).isTrue();
+    assertThat(accuseWrongRoot(createInput("9000000")).hasWrongExecution()).isTrue();
+    isBeforeUpgrade = true;
     assertThatThrownBy(() -> accuseWrongRoot(createInput("5000000")))
         .isInstanceOf(InvalidMessageException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aHeightOfAnEarlierReleaseReplaysWithItsHashesInitializersAndCaches(int oldVersion)
+      throws IOException {
+    containmentVersion = oldVersion;
+    installJar(
+        """
+        record Key(Object identity) {}
+        static int fillTable() { var keys = new java.util.HashSet<Key>(); while (keys.size() < 5_000) keys.add(new Key(new Object())); return 1; }
+        static class StaticTable { static final int SIZE = fillTable(); }
+        static int cachedCount;
+        static long computeStep(byte[] name) {
+          if (name[0] == 'r') return fillTable();
+          if (name[0] == 's') return StaticTable.SIZE;
+          while (cachedCount < name.length * 6_000_000) cachedCount++;
+          return 1;
+        }
+        """);
+    ServiceCatalog host = new ServiceCatalog(directory);
+    isBeforeUpgrade = true;
+    assertThat(executeBatch(host, createInput("request", "static", "c", "cc")).results())
+        .extracting(Result::getStatus)
+        .containsExactly(
+            RESULT_STATUS_EXECUTED,
+            RESULT_STATUS_EXECUTED,
+            RESULT_STATUS_EXECUTED,
+            RESULT_STATUS_EXECUTED);
+
+    isBeforeUpgrade = false;
+    assertThat(executeBatch(host, createInput("request", "c", "cc")).results())
+        .extracting(result -> result.getStatus() == RESULT_STATUS_EXECUTED)
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void theLegacyProcessConstructsTheFirstJarFirst() throws IOException {
+    containmentVersion = 0;
+    isBeforeUpgrade = true;
+    installJar(
+        """
+        { System.getProperties().put("firstJar", ""); }
+        static long computeStep(byte[] name) { return 1; }
+        """);
+    ServiceVersion firstVersion = version;
+    Files.move(directory.resolve("a.jar"), directory.resolve("first.jar"));
+    installJar(
+        "static long computeStep(byte[] name) { return System.getProperties().containsKey(\"firstJar\") ? 1 : 1 / 0; }");
+    ServiceCatalog host = new ServiceCatalog(directory);
+    assertThat(host.findService(firstVersion)).isPresent();
+
+    assertThat(executeBatch(host, createInput("a")).results().getFirst().getStatus())
+        .isEqualTo(RESULT_STATUS_EXECUTED);
   }
 
   /** Returns the longest loop that {@code host} executes, and the shortest that it rejects. */
@@ -193,6 +253,7 @@ class ServiceCacheEvidenceTest {
             .setPreviousOrderHash(cluster.getIdentity().computeInitialOrderHash(0))
             .setBatchDigest(MessageDigests.hashBatch(batch.build()))
             .setLogTimeMs(1)
+            .setRecordsChanges(!isBeforeUpgrade)
             .setConfigDigest(clients.getConfigDigest())
             .build();
     return new ExecutionInput(entry, batch.build(), clients);
@@ -204,7 +265,7 @@ class ServiceCacheEvidenceTest {
         input.entry(),
         input.batch(),
         input.clients(),
-        host.findService(version).orElseThrow());
+        host.findService(version, input.entry(), input.batch()).orElseThrow());
   }
 
   private Evidence accuseWrongRoot(ExecutionInput input) throws InvalidMessageException {

@@ -50,12 +50,10 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
         // A correct accuser can have built it before f rose.
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
-      StepLimitObserver steps = verifier.createStepLimitObserver();
-      Verdict verdict = verifier.replaceResolver(steps).verifyEvidence(evidence, chain, meter);
-      if (steps.isNearStepLimit()) {
-        // A correct accuser can have counted fewer steps.
+      if (EvidenceVerifier.hasLegacyHeight(evidence.getWrongExecution())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
+      Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder().clearEvidenceDigest().clearWrongRoot().build().equals(expected.build())
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {

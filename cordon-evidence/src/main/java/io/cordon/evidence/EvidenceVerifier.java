@@ -31,6 +31,7 @@ import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.TwinBlocks;
 import io.cordon.protocol.proto.WrongExecution;
+import io.cordon.protocol.proto.WrongExecutionOrBuilder;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +57,21 @@ public final class EvidenceVerifier {
     this.resolver = resolver;
   }
 
-  StepLimitObserver createStepLimitObserver() {
-    return new StepLimitObserver(resolver);
-  }
-
-  EvidenceVerifier replaceResolver(ServiceResolver otherResolver) {
-    return new EvidenceVerifier(executionCluster, otherResolver);
+  /**
+   * Returns whether {@code execution} has a {@link ServiceResolver#isLegacyHeight legacy height},
+   * whose replay can differ from a correct host's header. Accusers and corroborators reject it.
+   * Verifiers of a record do not, because the records of earlier releases must stay valid.
+   */
+  static boolean hasLegacyHeight(WrongExecutionOrBuilder execution) {
+    // An accuser chooses both counts, so the work must not be their product.
+    return execution.getEntriesList().stream()
+        .filter(entry -> !entry.getRecordsChanges())
+        .findFirst()
+        .filter(
+            entry ->
+                execution.getConfigsList().stream()
+                    .anyMatch(config -> ServiceResolver.isLegacyHeight(config.getService(), entry)))
+        .isPresent();
   }
 
   /**

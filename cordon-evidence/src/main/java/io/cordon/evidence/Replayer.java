@@ -43,7 +43,7 @@ final class Replayer {
   private ExecutedBatch executeHeight(ObjectState state, ExecutionInput input, WorkMeter meter)
       throws InvalidMessageException, UndecidedException {
     ServiceVersion version = input.clients().getConfig().getService();
-    Optional<Service> service = resolver.findService(version, input.batch());
+    Optional<Service> service = resolver.findService(version, input.entry(), input.batch());
     if (service.isEmpty()) {
       throw new UndecidedException(
           "the service version of height " + input.entry().getHeight() + " is not available");

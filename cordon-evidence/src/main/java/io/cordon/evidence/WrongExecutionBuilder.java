@@ -49,14 +49,17 @@ public final class WrongExecutionBuilder {
         execution.addConfigs(input.clients().getConfig());
       }
     }
+    if (EvidenceVerifier.hasLegacyHeight(execution)) {
+      throw new InvalidMessageException(
+          "a height was ordered for a jar before protocol version 4, so correct hosts can differ");
+    }
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution.build());
     List<ExecutionInput> verifiedInputs = dispute.verifyInputs();
     if (!startState.hasRoot(dispute.describeWrongRoot().getStartStateRoot())) {
       throw new InvalidMessageException(
           "startState is not the state that the accused started from");
     }
-    StepLimitObserver steps = new StepLimitObserver(resolver);
-    Replayer replayer = new Replayer(executor, steps);
+    Replayer replayer = new Replayer(executor, resolver);
     try {
       ProofRecorder recorder = new ProofRecorder(startState);
       long maxUnits = EvidenceLimits.getExecutionUnitLimit(EvidenceLimits.MAX_EVIDENCE_BYTES);
@@ -71,10 +74,6 @@ public final class WrongExecutionBuilder {
               Evidence.newBuilder().setWrongExecution(execution).build().toByteString());
       // The limits depend on the final size, and invalid evidence would cost this domain priority.
       EvidenceVerifier.verifyExecution(cluster, replayer, evidence, new WorkMeter());
-      if (steps.isNearStepLimit()) {
-        throw new InvalidMessageException(
-            "a request takes over half of the step limit, so correct hosts can differ");
-      }
       return evidence;
     } catch (UndecidedException e) {
       throw new InvalidMessageException(

@@ -5,8 +5,8 @@
  * <ul>
  *   <li>Building: {@code EvidenceBuilders}, {@code WrongExecutionBuilder}, {@code ExecutionInput}
  *   <li>Verifying: {@code EvidenceVerifier}, {@code ExecutionDispute}, {@code BlockRecords}, {@code
- *       OrderChains}, {@code Replayer}, {@code StepLimitObserver}, {@code EvidenceLimits}, {@code
- *       WorkMeter}, {@code Verdict}, {@code UndecidedException}
+ *       OrderChains}, {@code Replayer}, {@code EvidenceLimits}, {@code WorkMeter}, {@code Verdict},
+ *       {@code UndecidedException}
  *   <li>From an accuser to the log, in order: {@code EvidenceRelay}, {@code Accuser}, {@code
  *       VerifierSelection}, {@code VerificationQueue}, {@code ClaimCheck}, {@code
  *       CorroborationSender}, {@code EvidenceArchive}

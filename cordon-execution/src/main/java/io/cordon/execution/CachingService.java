@@ -23,14 +23,6 @@ public interface CachingService extends Service {
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
   /**
-   * Returns a service with the same results, which runs {@code onNearStepLimit} after each request
-   * that takes over half of the step limit, if a correct host can have counted other steps.
-   */
-  default Service observeSteps(Runnable onNearStepLimit) {
-    return this;
-  }
-
-  /**
    * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}
    * for the depth limit.
    */

@@ -6,6 +6,7 @@ import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.List;
 import java.util.Optional;
@@ -95,12 +96,14 @@ class ExpiryHorizonTest {
     ServiceResolver missingJar = _ -> Optional.empty();
     ExecutionConfig.Builder config = harness.clients.getConfig().toBuilder();
     Batch empty = Batch.getDefaultInstance();
-    assertThat(missingJar.findService(config.getService(), empty)).isEmpty();
+    OrderEntry entry = OrderEntry.getDefaultInstance();
+    assertThat(missingJar.findService(config.getService(), entry, empty)).isEmpty();
     config.getServiceBuilder().setContainmentVersion(1);
-    assertThat(missingJar.findService(config.getService(), empty)).isPresent();
+    assertThat(missingJar.findService(config.getService(), entry, empty)).isPresent();
     assertThat(
             missingJar.findService(
                 config.getService(),
+                entry,
                 Batch.newBuilder().addRequests(SignedRequest.getDefaultInstance()).build()))
         .isEmpty();
 

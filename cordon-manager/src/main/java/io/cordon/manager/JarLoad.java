@@ -46,9 +46,14 @@ final class JarLoad<T> {
     }
   }
 
+  /** Returns whether {@link #awaitResult} would block. */
+  boolean isPending() {
+    return !task.isDone() && System.nanoTime() - deadlineNs < 0;
+  }
+
   /** Returns nothing if the load has failed or is still running. */
   Optional<T> findResult(boolean mayBlock) {
-    if (!mayBlock && !task.isDone() && System.nanoTime() - deadlineNs < 0) {
+    if (!mayBlock && isPending()) {
       return Optional.empty();
     }
     try {

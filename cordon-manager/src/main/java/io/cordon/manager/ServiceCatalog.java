@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class ServiceCatalog implements ServiceResolver {
   private final ServiceResolver builtInServices = new ClassPathServiceResolver();
   private final Map<ByteString, ServiceJar> jarsByDigest = new ConcurrentHashMap<>();
   private final Map<Path, FileVersion> scannedFiles = new HashMap<>();
+  private final AtomicReference<@Nullable ServiceVersion> firstJarVersion = new AtomicReference<>();
   private long lastScanNs = System.nanoTime() - SCAN_INTERVAL_NS;
 
   /** The directory may be null or absent. */
@@ -65,7 +67,20 @@ public final class ServiceCatalog implements ServiceResolver {
   public Optional<Service> findService(ServiceVersion version) {
     return version.getJarDigest().isEmpty()
         ? builtInServices.findService(version)
-        : findJar(version).map(jar -> jar.getService(version.getContainmentVersion()));
+        : findJarService(version, /* isLegacy= */ false);
+  }
+
+  @Override
+  public Optional<Service> findLegacyService(ServiceVersion version) {
+    // Under containment version 0, only a process's first jar is constructed with the host's locale
+    // and time zone. The legacy process must start with the jar that a manager loads first.
+    if (firstJarVersion.get() instanceof ServiceVersion first
+        && startLoad(first, /* isLegacy= */ true).orElse(null) instanceof JarLoad<Service> load
+        && load.findResult(mayBlock.getAsBoolean()).isEmpty()
+        && load.isPending()) {
+      return Optional.empty();
+    }
+    return findJarService(version, /* isLegacy= */ true);
   }
 
   @Override
@@ -74,12 +89,24 @@ public final class ServiceCatalog implements ServiceResolver {
   }
 
   public Optional<ServiceJar> findJar(ServiceVersion version) {
+    return findJarService(version, /* isLegacy= */ false)
+        .flatMap(_ -> findJarByDigest(version.getJarDigest()));
+  }
+
+  private Optional<Service> findJarService(ServiceVersion version, boolean isLegacy) {
+    return startLoad(version, isLegacy)
+        .flatMap(load -> load.findResult(mayBlock.getAsBoolean()))
+        .filter(service -> version.getName().equals(service.getName()));
+  }
+
+  private Optional<JarLoad<Service>> startLoad(ServiceVersion version, boolean isLegacy) {
     return findJarByDigest(version.getJarDigest())
-        .filter(
-            jar ->
-                jar.findService(version.getContainmentVersion(), mayBlock.getAsBoolean())
-                    .filter(service -> version.getName().equals(service.getName()))
-                    .isPresent());
+        .map(
+            jar -> {
+              firstJarVersion.compareAndSet(null, version);
+              return jar.startServiceLoad(
+                  new ServiceJar.Rules(version.getContainmentVersion(), isLegacy));
+            });
   }
 
   public Optional<ServiceCodec> findCodec(ServiceVersion version) {

@@ -38,12 +38,14 @@ public final class ServiceJar {
 
   private static final int MAX_BYTES = 128 << 20;
 
+  /** Each value has its own class loaders and instances. */
+  record Rules(int containmentVersion, boolean isLegacy) {}
+
   private final Path file;
   private final ByteString digest;
   private final Map<String, byte[]> entries;
 
-  /** Each containment version has its own class loader and instance. */
-  private final Map<Integer, JarLoad<Service>> serviceLoads = new ConcurrentHashMap<>();
+  private final Map<Rules, JarLoad<Service>> serviceLoads = new ConcurrentHashMap<>();
 
   private @Nullable JarLoad<List<ServiceCodec>> codecLoad;
 
@@ -56,7 +58,7 @@ public final class ServiceJar {
   /** Reads the jar, and instantiates its codecs and its service under the newest rules. */
   public static ServiceJar readJar(Path file) throws InvalidFileException {
     ServiceJar jar = openJar(file);
-    jar.startServiceLoad(CONTAINMENT_VERSION).awaitResult();
+    jar.startServiceLoad(new Rules(CONTAINMENT_VERSION, /* isLegacy= */ false)).awaitResult();
     jar.startCodecLoad().awaitResult();
     return jar;
   }
@@ -119,14 +121,10 @@ public final class ServiceJar {
   /** Throws {@link IllegalArgumentException} if the service cannot be instantiated. */
   public Service getService(int containmentVersion) {
     try {
-      return startServiceLoad(containmentVersion).awaitResult();
+      return startServiceLoad(new Rules(containmentVersion, /* isLegacy= */ false)).awaitResult();
     } catch (InvalidFileException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
-  }
-
-  Optional<Service> findService(int containmentVersion, boolean mayBlock) {
-    return startServiceLoad(containmentVersion).findResult(mayBlock);
   }
 
   /** Does not instantiate the service, whose initializers may need a manager's heap. */
@@ -136,9 +134,9 @@ public final class ServiceJar {
         .findFirst();
   }
 
-  private JarLoad<Service> startServiceLoad(int containmentVersion) {
+  JarLoad<Service> startServiceLoad(Rules rules) {
     return serviceLoads.computeIfAbsent(
-        containmentVersion, _ -> new JarLoad<>(file, () -> createService(containmentVersion)));
+        rules, _ -> new JarLoad<>(file, () -> createService(rules)));
   }
 
   private synchronized JarLoad<List<ServiceCodec>> startCodecLoad() {
@@ -148,13 +146,18 @@ public final class ServiceJar {
     return codecLoad;
   }
 
-  private Service createService(int containmentVersion) throws ReflectiveOperationException {
+  private Service createService(Rules rules) {
+    int containmentVersion = rules.containmentVersion();
     if (Integer.compareUnsigned(containmentVersion, CONTAINMENT_VERSION) > 0) {
       throw new IllegalArgumentException(
           "containment_version is %d, limit %d".formatted(containmentVersion, CONTAINMENT_VERSION));
     }
     return RemoteService.loadService(
-        new ServiceCode(entries, listProviderNames(Service.class).getFirst(), containmentVersion));
+        new ServiceCode(
+            entries,
+            listProviderNames(Service.class).getFirst(),
+            containmentVersion,
+            rules.isLegacy()));
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {

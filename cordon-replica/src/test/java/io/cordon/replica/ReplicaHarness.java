@@ -63,6 +63,10 @@ public final class ReplicaHarness {
   public final ScriptedLog log;
   final ScriptedGroup group;
   final Set<Integer> lyingHosts = new HashSet<>();
+
+  /** Each of these hosts computes one wrong result, as a service with an empty cache can. */
+  final Set<Integer> coldHosts = new HashSet<>();
+
   long stateMemoryBytesAtStart = Long.MAX_VALUE;
   boolean serviceInstalledAtStart = true;
   final List<Accusation> accusations = new ArrayList<>();
@@ -88,7 +92,9 @@ public final class ReplicaHarness {
           TestHost host =
               new TestHost(
                   context,
-                  new CounterService(() -> lyingHosts.contains(context.host())),
+                  new CounterService(
+                      () ->
+                          lyingHosts.contains(context.host()) || coldHosts.remove(context.host())),
                   sources.apply(context.host()),
                   new RecordingOutputs(context.host()));
           host.stateMemoryBytes = stateMemoryBytesAtStart;

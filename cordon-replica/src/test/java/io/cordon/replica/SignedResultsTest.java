@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.StoredEntry;
 import io.cordon.replica.store.SignedResults;
@@ -87,6 +88,32 @@ class SignedResultsTest {
       assertThat(harness.waitForCount(callId)).as("count after the replay").isEqualTo(2);
     }
     assertThat(harness.getStatus(0).getPhase()).isEqualTo("faulted");
+  }
+
+  /** The scripted log orders as before protocol version 4. */
+  @Test
+  void aLegacyHeightIsExecutedAgainIfItsFirstReplayContradictsTheSignature() {
+    ReplicaHarness legacy =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(4)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getServiceBuilder()
+                            .setJarDigest(ByteString.copyFrom(new byte[32]))),
+            _ -> InitialStateSource.NONE,
+            1);
+    assertThat(legacy.incrementCounter(0)).isOne();
+    legacy.cluster.runForMs(20);
+    List<Integer> members = List.of(0, 1, 2, 3);
+    legacy.coldHosts.addAll(members);
+    members.forEach(host -> legacy.getHost(host).crash());
+    members.forEach(host -> legacy.getHost(host).restart());
+    legacy.cluster.runForMs(2_000);
+
+    assertThat(legacy.coldHosts).isEmpty();
+    assertThat(legacy.getStatus(0).getPhase()).isNotEqualTo("faulted");
+    assertThat(legacy.incrementCounter(0)).isEqualTo(2);
   }
 
   private void restartWithDifferentReplay(List<Integer> hosts) {

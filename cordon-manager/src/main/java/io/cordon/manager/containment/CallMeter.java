@@ -97,10 +97,6 @@ public final class CallMeter {
     }
   }
 
-  static boolean isNearStepLimit() {
-    return CURRENT.get().remainingSteps < MAX_STEPS / 2;
-  }
-
   /** Returns the containment version of the current call, or 0 outside a call. */
   static int getContainmentVersion() {
     return CURRENT.isBound() ? CURRENT.get().containmentVersion : 0;

@@ -53,9 +53,14 @@ public final class ClassInstrumenter {
   private final ClassFile classFile;
   private final CallInstrumenter calls;
   private final int containmentVersion;
+  private final boolean isLegacy;
 
-  /** {@code entries} has the jar's entries by name. */
-  public ClassInstrumenter(Map<String, byte[]> entries, int containmentVersion) {
+  /**
+   * @param entries the jar's entries by name
+   * @param isLegacy the classes keep the JVM's identity hashes and weak references
+   */
+  public ClassInstrumenter(Map<String, byte[]> entries, int containmentVersion, boolean isLegacy) {
+    this.isLegacy = isLegacy;
     this.containmentVersion = containmentVersion;
     calls = new CallInstrumenter(entries, containmentVersion);
     // Stack maps need superclasses. A class that the jar lacks must fail only when it is reached.
@@ -99,20 +104,24 @@ public final class ClassInstrumenter {
 
   private byte[] transformClass(byte[] bytes) {
     ClassModel model = classFile.parse(bytes);
+    ClassTransform metering =
+        ClassTransform.transformingMethods(
+            (method, element) -> {
+              if (element instanceof CodeAttribute code) {
+                method.withCode(builder -> instrumentCode(builder, code));
+              } else {
+                method.with(element);
+              }
+            });
     return classFile.transformClass(
         containmentVersion == 0
             ? model
             : ReferenceBridges.addBridges(classFile, model, containmentVersion),
-        ClassTransform.transformingMethods(
-                (method, element) -> {
-                  if (element instanceof CodeAttribute code) {
-                    method.withCode(builder -> instrumentCode(builder, code));
-                  } else {
-                    method.with(element);
-                  }
-                })
-            .andThen(CacheInstrumenter.TRANSFORM)
-            .andThen(HashInstrumenter.addMembers(model)));
+        isLegacy
+            ? metering
+            : metering
+                .andThen(CacheInstrumenter.TRANSFORM)
+                .andThen(HashInstrumenter.addMembers(model)));
   }
 
   private void instrumentCode(CodeBuilder builder, CodeAttribute code) {
@@ -121,7 +130,7 @@ public final class ClassInstrumenter {
     String superclass = model.superclass().orElseThrow().asInternalName();
     FrameInstrumenter frame = new FrameInstrumenter(builder, code, containmentVersion);
     frame.emitEntry();
-    if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+    if (!isLegacy && method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
       HashInstrumenter.assignHash(builder, model);
     }
     Set<Label> earlierLabels = new HashSet<>();

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  *
  * <p>There are as many instances as there have been concurrent calls.
  */
-final class InstancePool {
+final class InstancePool implements InstanceProvider {
   private final Supplier<ClassLoader> loaderFactory;
   private final String serviceClassName;
   private final List<String> statefulClassNames;
@@ -44,8 +44,8 @@ final class InstancePool {
     idleInstances.push(runInitializers(this::createFirstInstance));
   }
 
-  /** The result of {@code call} must not refer to an object that existed before it. */
-  <T> T runCall(Function<ServiceInstance, T> call) {
+  @Override
+  public <T> T runCall(Function<ServiceInstance, T> call) {
     callPermits.acquireUninterruptibly();
     try {
       ServiceInstance instance = acquireInstance();

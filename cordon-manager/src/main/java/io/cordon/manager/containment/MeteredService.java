@@ -12,29 +12,50 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs the instrumented service of a jar under the rules of one containment version. */
 public final class MeteredService {
-  private final int containmentVersion;
-  private final InstancePool pool;
+  private record SharedInstance(ServiceInstance instance) implements InstanceProvider {
+    @Override
+    public <T> T runCall(Function<ServiceInstance, T> call) {
+      return call.apply(instance);
+    }
+  }
 
-  /** Instantiates {@code className}. {@code entries} has the jar's entries by name. */
-  public MeteredService(Map<String, byte[]> entries, String className, int containmentVersion)
+  private final int containmentVersion;
+  private final InstanceProvider instances;
+
+  /**
+   * Instantiates {@code className}.
+   *
+   * @param entries the jar's entries by name
+   * @param isLegacy all calls share one instance, which keeps its caches and initializes each class
+   *     at its first use, as up to 0.3.0
+   */
+  public MeteredService(
+      Map<String, byte[]> entries, String className, int containmentVersion, boolean isLegacy)
       throws ReflectiveOperationException {
     this.containmentVersion = containmentVersion;
-    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion);
+    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion, isLegacy);
     Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
     UnaryOperator<byte[]> transformer =
         bytes ->
             instrumentedClasses.computeIfAbsent(
                 ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
-    pool =
-        new InstancePool(
-            () -> new JarClassLoader(entries, transformer),
-            className,
-            ClassInstrumenter.listStatefulClasses(entries),
-            containmentVersion);
+    Supplier<ClassLoader> loaderFactory = () -> new JarClassLoader(entries, transformer);
+    instances =
+        isLegacy
+            ? new SharedInstance(
+                ServiceThreads.runOnNewThread(
+                    containmentVersion,
+                    () -> new ServiceInstance(loaderFactory.get(), className, containmentVersion)))
+            : new InstancePool(
+                loaderFactory,
+                className,
+                ClassInstrumenter.listStatefulClasses(entries),
+                containmentVersion);
   }
 
   public int getContainmentVersion() {
@@ -45,29 +66,18 @@ public final class MeteredService {
     return callJar(Service::getName);
   }
 
-  /** Implements {@link CachingService#executeWithRetry} and {@link CachingService#observeSteps}. */
+  /** Implements {@link CachingService#executeWithRetry}. */
   public byte[] executeRequest(
-      ServiceContext context,
-      byte[] payload,
-      Predicate<RuntimeException> prepareRetry,
-      Runnable onNearStepLimit) {
+      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+    // The result can be a buffer of the jar, which is then restored.
     Function<Service, byte[]> execution =
-        service -> {
-          try {
-            // The result can be a buffer of the jar, which is then restored.
-            return service.execute(context, payload.clone()).clone();
-          } finally {
-            if (CallMeter.isNearStepLimit()) {
-              onNearStepLimit.run();
-            }
-          }
-        };
+        service -> service.execute(context, payload.clone()).clone();
     if (containmentVersion == 0) {
       return executeUnderVersion0(context, execution);
     }
     try {
       return containmentVersion == 1
-          ? pool.runCall(instance -> executeAttempts(instance, execution, prepareRetry))
+          ? instances.runCall(instance -> executeAttempts(instance, execution, prepareRetry))
           : callJar(execution);
     } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
       throw new LimitExceededException(e);
@@ -125,6 +135,7 @@ public final class MeteredService {
   }
 
   private <T> T callJar(Function<Service, T> call) {
-    return pool.runCall(instance -> instance.meterCall(() -> call.apply(instance.getService())));
+    return instances.runCall(
+        instance -> instance.meterCall(() -> call.apply(instance.getService())));
   }
 }

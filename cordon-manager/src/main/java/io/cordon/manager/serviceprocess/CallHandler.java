@@ -40,7 +40,9 @@ final class CallHandler {
         connection.output.flush();
         ServiceCode code = ServiceCode.readCode(connection);
         try {
-          service = new MeteredService(code.entries(), code.className(), code.containmentVersion());
+          service =
+              new MeteredService(
+                  code.entries(), code.className(), code.containmentVersion(), code.isLegacy());
         } catch (Throwable thrown) {
           Throwable cause = requireNonNullElse(thrown.getCause(), thrown);
           connection.writeType(MessageType.THROW);
@@ -132,9 +134,7 @@ final class CallHandler {
     RemoteContext context = new RemoteContext(connection, service.getContainmentVersion());
     return () -> {
       try {
-        byte[] result =
-            service.executeRequest(
-                context, payload, context::prepareRetry, context::reportNearStepLimit);
+        byte[] result = service.executeRequest(context, payload, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         context.finishRequest();

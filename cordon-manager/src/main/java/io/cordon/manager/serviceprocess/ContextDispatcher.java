@@ -10,10 +10,7 @@ import java.util.function.Supplier;
 
 /** In the parent, applies the operations of a {@link RemoteContext} to the request's context. */
 record ContextDispatcher(
-    Connection connection,
-    ServiceContext context,
-    Predicate<RuntimeException> prepareRetry,
-    Runnable onNearStepLimit) {
+    Connection connection, ServiceContext context, Predicate<RuntimeException> prepareRetry) {
   private static final Encoder NO_FIELDS = () -> {};
 
   /** Sends the request, and returns the type of the message that ends it. */
@@ -31,7 +28,6 @@ record ContextDispatcher(
         case RETURN, THROW -> {
           return type;
         }
-        case NEAR_STEP_LIMIT -> onNearStepLimit.run();
         case NO_REPLY -> applyOperation(readOperation(connection.awaitMessage()));
         default -> answerOperation(readOperation(type));
       }

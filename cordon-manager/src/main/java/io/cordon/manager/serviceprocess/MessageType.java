@@ -21,7 +21,6 @@ enum MessageType {
 
   /** Precedes a call of the child that gets no reply. */
   NO_REPLY,
-  NEAR_STEP_LIMIT,
 
   // Either process ends a call.
   RETURN,

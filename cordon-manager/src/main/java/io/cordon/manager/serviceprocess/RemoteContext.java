@@ -29,7 +29,6 @@ final class RemoteContext implements ServiceContext {
   private long remainingUnits;
 
   private long unsentUnits;
-  private boolean isNearStepLimit;
   private boolean hasIncompleteMessage;
 
   RemoteContext(Connection connection, int containmentVersion) throws IOException {
@@ -127,17 +126,10 @@ final class RemoteContext implements ServiceContext {
         connection.input::readBoolean);
   }
 
-  void reportNearStepLimit() {
-    isNearStepLimit = true;
-  }
-
   /** Closes the connection if an operation has not completed, so that no outcome is sent. */
   void finishRequest() {
     try {
       startMessage();
-      if (isNearStepLimit) {
-        connection.writeType(MessageType.NEAR_STEP_LIMIT);
-      }
     } catch (IOException _) {
       connection.close();
     }

@@ -1,6 +1,5 @@
 package io.cordon.manager.serviceprocess;
 
-import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
 import java.io.IOException;
@@ -22,18 +21,13 @@ public final class RemoteService implements CachingService {
 
   private final ConnectionPool pool;
   private final String name;
-  private final int containmentVersion;
-  private final Runnable onNearStepLimit;
 
   /** Every batch needs the retention, which depends on the settings alone. */
   private volatile @Nullable Retention lastRetention;
 
-  private RemoteService(
-      ConnectionPool pool, String name, int containmentVersion, Runnable onNearStepLimit) {
+  private RemoteService(ConnectionPool pool, String name) {
     this.pool = pool;
     this.name = name;
-    this.containmentVersion = containmentVersion;
-    this.onNearStepLimit = onNearStepLimit;
   }
 
   /** Blocks until the jar's initializers have returned. */
@@ -44,15 +38,7 @@ public final class RemoteService implements CachingService {
             connection -> sendQuery(connection, MessageType.GET_NAME, /* settings= */ null),
             Connection::readString,
             () -> true);
-    return new RemoteService(pool, name, code.containmentVersion(), () -> {});
-  }
-
-  /** Only releases with random identity hashes can have signed another outcome at the limit. */
-  @Override
-  public Service observeSteps(Runnable observer) {
-    return containmentVersion < 2
-        ? new RemoteService(pool, name, containmentVersion, observer)
-        : this;
+    return new RemoteService(pool, name);
   }
 
   @Override
@@ -70,8 +56,7 @@ public final class RemoteService implements CachingService {
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
     return pool.callService(
         connection ->
-            new ContextDispatcher(connection, context, prepareRetry, onNearStepLimit)
-                .executeRequest(payload),
+            new ContextDispatcher(connection, context, prepareRetry).executeRequest(payload),
         Connection::readBytes,
         () -> prepareRetry.test(new DiscardedAttemptException()));
   }

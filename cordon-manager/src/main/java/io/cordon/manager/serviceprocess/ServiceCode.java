@@ -4,14 +4,24 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** What the service process needs to load a service. {@code entries} are the jar's, by name. */
-public record ServiceCode(Map<String, byte[]> entries, String className, int containmentVersion) {
+/**
+ * What the service process needs to load a service.
+ *
+ * @param entries the jar's entries by name
+ * @param isLegacy the service runs as it did up to 0.3.0, in the legacy process
+ */
+public record ServiceCode(
+    Map<String, byte[]> entries, String className, int containmentVersion, boolean isLegacy) {
   static ServiceCode readCode(Connection connection) throws IOException {
     Map<String, byte[]> entries = new HashMap<>();
     for (int count = connection.input.readInt(); count > 0; count--) {
       entries.put(connection.readString(), connection.readBytes());
     }
-    return new ServiceCode(entries, connection.readString(), connection.input.readInt());
+    return new ServiceCode(
+        entries,
+        connection.readString(),
+        connection.input.readInt(),
+        connection.input.readBoolean());
   }
 
   void writeCode(Connection connection) throws IOException {
@@ -22,5 +32,6 @@ public record ServiceCode(Map<String, byte[]> entries, String className, int con
     }
     connection.writeString(className);
     connection.output.writeInt(containmentVersion);
+    connection.output.writeBoolean(isLegacy);
   }
 }

@@ -6,20 +6,23 @@ import java.lang.management.ManagementFactory;
 import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The child JVM that runs all service jars of this JVM. It starts with the first connection, and
  * again whenever it refuses one. It has no state that a result depends on.
+ *
+ * <p>A second one, the <em>legacy process</em>, replays what releases up to 0.3.0 have ordered.
+ * Like their managers, it has random identity hashes and an unchanged JDK.
  */
 final class ServiceProcess {
   static final String SOCKET_NAME = "socket";
@@ -31,19 +34,23 @@ final class ServiceProcess {
 
   private static final List<String> JVM_OPTIONS =
       List.of(
-          // Every identity hash is 1. A class data archive would contain others.
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:hashCode=2",
-          "-Xshare:off",
-          // Optimized code would skip the limit on buffers, and omit the messages of exceptions.
-          "-XX:-OptimizeStringConcat",
+          // Optimized code would omit the messages of exceptions.
           "-XX:-OmitStackTraceInFastThrow",
           "-XX:+UseSerialGC",
           "-XX:-UsePerfData",
           "-Xms32m",
           "-Xmx" + HEAP_MIB + "m",
           "--sun-misc-unsafe-memory-access=allow",
-          "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
+          "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED");
+
+  private static final List<String> DETERMINISM_OPTIONS =
+      List.of(
+          // Every identity hash is 1. A class data archive would contain others.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:hashCode=2",
+          "-Xshare:off",
+          // Optimized code would skip the limit on buffers.
+          "-XX:-OptimizeStringConcat",
           "--add-exports=java.base/" + JdkHooks.class.getPackageName() + "=ALL-UNNAMED");
 
   /**
@@ -53,51 +60,57 @@ final class ServiceProcess {
   private static final Pattern INHERITED_OPTIONS =
       Pattern.compile("-Xss.*|-D(user[.]|cordon[.]|file[.]encoding=).*");
 
-  private static @Nullable ServiceProcess current;
+  private static final Map<Boolean, ServiceProcess> PROCESSES_BY_IS_LEGACY = new HashMap<>();
 
-  /** Only its owner can open this directory, and so the socket. */
-  private final Path directory = Files.createTempDirectory("cordon-service");
-
+  private final ProcessDirectory directory = new ProcessDirectory();
   private final Process process;
 
-  private ServiceProcess() throws IOException {
+  private ServiceProcess(boolean isLegacy) throws IOException {
     try {
-      Path patchDirectory = directory.resolve("java.base");
-      JdkPatch.writePatch(patchDirectory);
-      process = startJvm(patchDirectory);
+      process = startJvm(isLegacy);
     } catch (IOException e) {
-      ServiceProcessMain.deleteDirectory(directory);
+      directory.close();
       throw e;
     }
   }
 
-  static synchronized Connection openConnection() throws IOException {
-    if (current != null) {
+  static synchronized Connection openConnection(boolean isLegacy) throws IOException {
+    if (PROCESSES_BY_IS_LEGACY.get(isLegacy) instanceof ServiceProcess current) {
       try {
         return current.connectSocket();
       } catch (SocketException e) {
         LOG.atWarn().addKeyValue("reason", e.getMessage()).log("restarting the service process");
+        PROCESSES_BY_IS_LEGACY.remove(isLegacy);
         current.destroyProcess();
-        current = null;
       }
     }
-    current = new ServiceProcess();
-    return current.awaitConnection();
+    ServiceProcess started = new ServiceProcess(isLegacy);
+    PROCESSES_BY_IS_LEGACY.put(isLegacy, started);
+    return started.awaitConnection();
   }
 
-  private Process startJvm(Path patchDirectory) throws IOException {
+  private Process startJvm(boolean isLegacy) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    if (!isLegacy) {
+      Path patchDirectory = directory.getPath().resolve("java.base");
+      JdkPatch.writePatch(patchDirectory);
+      command.addAll(DETERMINISM_OPTIONS);
+      command.add("--patch-module=java.base=" + patchDirectory);
+    }
     if (Boolean.getBoolean(RemoteService.INTERPRETER_PROPERTY)) {
       command.add("-Xint");
     }
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED_OPTIONS.asMatchPredicate())
         .forEach(command::add);
-    command.add("--patch-module=java.base=" + patchDirectory);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(ServiceProcessMain.class.getName(), directory.toString()));
+    command.addAll(
+        List.of(
+            ServiceProcessMain.class.getName(),
+            directory.getPath().toString(),
+            String.valueOf(isLegacy)));
     ProcessBuilder builder =
         new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
     List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
@@ -124,11 +137,11 @@ final class ServiceProcess {
 
   private Connection connectSocket() throws IOException {
     return new Connection(
-        SocketChannel.open(UnixDomainSocketAddress.of(directory.resolve(SOCKET_NAME))));
+        SocketChannel.open(UnixDomainSocketAddress.of(directory.getPath().resolve(SOCKET_NAME))));
   }
 
-  private void destroyProcess() {
+  private void destroyProcess() throws IOException {
     process.destroyForcibly();
-    ServiceProcessMain.deleteDirectory(directory);
+    directory.close();
   }
 }

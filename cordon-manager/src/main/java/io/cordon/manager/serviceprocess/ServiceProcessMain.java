@@ -8,42 +8,31 @@ import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /** The main class of the service process. It exits when its parent's end of stdin is closed. */
 final class ServiceProcessMain {
   private ServiceProcessMain() {}
 
-  /** The argument is the directory of the socket. */
+  /** The arguments are the directory of the socket, and whether this is the legacy process. */
   public static void main(String[] arguments) throws IOException {
-    if (System.identityHashCode(new Object()) != 1) {
+    if (!Boolean.parseBoolean(arguments[1]) && System.identityHashCode(new Object()) != 1) {
       throw new IllegalStateException("this JVM ignores -XX:hashCode=2");
     }
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> ProcessDirectory.deleteDirectory(directory)));
     try {
       ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
       server.bind(UnixDomainSocketAddress.of(directory.resolve(ServiceProcess.SOCKET_NAME)));
       Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
       var _ = System.in.read();
     } finally {
-      deleteDirectory(directory);
+      ProcessDirectory.deleteDirectory(directory);
     }
     Runtime.getRuntime().halt(0);
-  }
-
-  static void deleteDirectory(Path directory) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.deleteIfExists(path);
-      }
-    } catch (IOException | UncheckedIOException _) {
-      // The other process has deleted it.
-    }
   }
 
   private static void acceptConnections(ServerSocketChannel server) {

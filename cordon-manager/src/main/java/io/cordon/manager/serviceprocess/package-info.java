@@ -3,7 +3,7 @@
  *
  * <ul>
  *   <li>In the parent: {@code RemoteService}, {@code ConnectionPool}, {@code ContextDispatcher},
- *       {@code ServiceProcess}, {@code JdkPatch}.
+ *       {@code ServiceProcess}, {@code ProcessDirectory}, {@code JdkPatch}.
  *   <li>In the child: {@code ServiceProcessMain}, {@code CallHandler}, {@code RemoteContext}.
  *   <li>Between them: {@code Connection}, {@code MessageType}, {@code ServiceCode}, {@code
  *       FailureCodec}.

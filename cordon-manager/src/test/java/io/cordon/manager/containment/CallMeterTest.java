@@ -16,7 +16,7 @@ class CallMeterTest {
     try (InputStream input = CallMeter.class.getResourceAsStream("CallInstrumenter.class")) {
       bytes = input.readAllBytes();
     }
-    ClassInstrumenter instrumenter = new ClassInstrumenter(Map.of(), 1);
+    ClassInstrumenter instrumenter = new ClassInstrumenter(Map.of(), 1, /* isLegacy= */ false);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long endBytes = threads.getCurrentThreadAllocatedBytes() + (320 << 20);
     ScopedValue.CallableOp<Boolean, RuntimeException> call =

@@ -385,7 +385,10 @@ final class ObjectEndorser {
                     ? Batch.newBuilder().setObject(object).build()
                     : decodeBatch(entry, proof);
             Service service =
-                context.services.findService(clients.getConfig().getService(), batch).orElse(null);
+                context
+                    .services
+                    .findService(clients.getConfig().getService(), entry, batch)
+                    .orElse(null);
             if (service == null) {
               return Failure.SERVICE_UNAVAILABLE;
             }

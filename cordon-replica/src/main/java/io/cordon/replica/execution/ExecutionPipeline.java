@@ -6,11 +6,13 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.execution.ServiceResolver;
 import io.cordon.execution.StateReadException;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +56,23 @@ public final class ExecutionPipeline {
     void handleProgress();
   }
 
-  /** Everything that executing one height needs besides the state. */
-  public record Step(ExecutionInput input, Service service, BatchExecutor executor) {
+  /**
+   * Everything that executing one height needs besides the state.
+   *
+   * @param needsRetry holds for a legacy height's header if the copy has signed another. The signer
+   *     can have had a cache that the first execution has only now filled.
+   */
+  public record Step(
+      ExecutionInput input,
+      Service service,
+      BatchExecutor executor,
+      Predicate<ResultHeader> needsRetry) {
     public ExecutedBatch executeBatch(ObjectState state) {
+      ExecutedBatch executed = executeOnce(state);
+      return needsRetry.test(executed.header()) ? executeOnce(state) : executed;
+    }
+
+    private ExecutedBatch executeOnce(ObjectState state) {
       return executor.executeBatch(state, input.entry(), input.batch(), input.clients(), service);
     }
   }
@@ -221,8 +238,8 @@ public final class ExecutionPipeline {
       return null;
     }
     Batch batch = batches.loadBatch(stored);
-    Service service =
-        context.services.findService(clients.getConfig().getService(), batch).orElse(null);
+    ServiceVersion version = clients.getConfig().getService();
+    Service service = context.services.findService(version, position.entry, batch).orElse(null);
     if (service == null) {
       return null;
     }
@@ -230,7 +247,10 @@ public final class ExecutionPipeline {
     return new Step(
         new ExecutionInput(position.entry, batch, clients),
         service,
-        verified ? context.verifiedBatchExecutor : context.executor);
+        verified ? context.verifiedBatchExecutor : context.executor,
+        ServiceResolver.isLegacyHeight(version, position.entry)
+            ? position.createContradictionCheck()
+            : _ -> false);
   }
 
   /** Returns the state at the executed height, or null until the base state is loaded. */

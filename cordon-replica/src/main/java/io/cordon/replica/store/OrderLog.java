@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +64,16 @@ public final class OrderLog {
 
     /** Returns whether the copy has signed another result, which no abandonment has discarded. */
     public boolean contradictsSignedResult(ResultHeader result) {
-      return signable
-          && !signedDigests.isEmpty()
-          && !signedDigests.contains(SignedResults.hashHeader(result));
+      return createContradictionCheck().test(result);
+    }
+
+    /** Returns {@link #contradictsSignedResult} as of now, for use on any thread. */
+    public Predicate<ResultHeader> createContradictionCheck() {
+      if (!signable || signedDigests.isEmpty()) {
+        return _ -> false;
+      }
+      List<ByteString> digests = List.copyOf(signedDigests);
+      return result -> !digests.contains(SignedResults.hashHeader(result));
     }
   }
 

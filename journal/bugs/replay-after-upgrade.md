@@ -1,0 +1,54 @@
+# A request of an earlier release replayed as a rejection
+
+**Found** by a model that read the code, and reproduced by another at f526a699. Five managers of 0.3.0 executed a request that put 5,000 keys, hashed by identity, into one table.
+After an upgrade in place, all keys collided in the [service process](../service-process.md), and the replay exceeded the step limit. It contradicted the signed result, and the object stopped.
+
+**Cause.** Constant hashes, the restored heap and eager initializers each select one execution that earlier releases allowed. We took that for sufficient, but a replay must repeat the execution that occurred.
+A request that needs a cache which an earlier one filled had the same fault.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Restore a backup in place of the upgrade | It was the documented step. An operator who misses it loses the later writes. |
+| Distinct hashes in the order of first use | Not built. `Object.hashCode` is native, and objects of the whole JVM would keep the hash of an earlier request. It leaves the caches. |
+| Containment versions 0 and 1 keep the old JVM | Not built. Correct hosts could differ at the step limit until operators apply `set_service`. |
+| **Heights from before protocol version 4 keep it** | Chosen. Their order entries lack `records_changes`, which the order hash binds. |
+
+## Fix
+
+Such a *legacy height* runs in a second child JVM, with random identity hashes and an unchanged JDK. One instance serves all calls, initializes each class at its first use and keeps its caches.
+That JVM constructs the manager's first jar first, because under containment version 0 only the first sees the host's time zone.
+
+The request that filled a cache can precede the copy's snapshot. So a legacy height whose replay contradicts the signed result is executed once more, with the cache that the first attempt filled.
+
+## Evidence
+
+A warm verifier could convict a correct host that was cold. So accusers and corroborators reject every wrong execution with a legacy height, and verifiers of records replay it under the old rules.
+This replaces `StepLimitObserver`, which rejected any request above half of the step limit under containment versions 0 and 1. A liar can no longer escape in a new height of those versions.
+
+## Check
+
+Five managers of each real release executed four increments, two of them with 5,000 and 50,000 keys; for 0.1.0, two increments, one with 5,000 keys. Each was run once.
+
+| release | upgrade | next increment | after another restart |
+|---|---|---|---|
+| 0.3.0 | In place | 5 | 6 |
+| 0.2.0 | In place | 5 | 6 |
+| 0.1.0 | Backup and restore, which replays nothing | 3 | Not run |
+
+No replay differed. After the upgrades in place, a new request with 5,000 keys got a certified rejection. The second JVM had 66 to 67 MB resident.
+
+`ServiceCacheEvidenceTest` covers the hashes, a static table, a cache and the order of jars, and `SignedResultsTest` the second attempt.
+
+## What remains
+
+A replay can still differ where a restart of the earlier release could have: the outcome depended on which random hashes it drew, on a cache that was empty then and is filled now, or on one that a second attempt does not fill.
+Copies of 0.2.0 stored no signed results, so they make no second attempt. Nothing recorded those inputs, so no replay can repeat them. The backup of the upgrade steps has every write, and a restore replays nothing.
+
+## Changed tests
+
+| test | change |
+|---|---|
+| `StepLimitObserverTest` | Now `LegacyHeightTest`. A legacy height takes the place of a request near the limit, with the same assertions. |
+| `aLieAtTheStepLimitIsEvidenceUnlessAnEarlierReleaseCanHaveSignedIt` | Under containment version 1, a lie at the limit is now evidence. The rejected case is a legacy height. The class's other entries record changes, as those of protocol version 4 do. |
