@@ -42,7 +42,9 @@ final class RecordExporter {
 
   /** Verifies and exports one object at a time, and returns the number of lines. */
   long exportBackup(Path scratchDirectory, Consumer<String> progress) throws IOException {
-    RecordScanner scanner = new RecordScanner(backups, snapshot, service, scratchDirectory);
+    RecordScanner scanner =
+        new RecordScanner(
+            backups, snapshot, service, snapshot.getStatement().getLogTimeMs(), scratchDirectory);
     int objectCount = backups.cluster().getObjectCount();
     try {
       writeLine(

@@ -37,18 +37,24 @@ public final class RecordScanner {
   private final BackupDirectory backups;
   private final CertifiedSnapshot snapshot;
   private final ServiceSpec service;
+  private final long logTimeMs;
   private final ServiceCodec codec;
   private final Path scratchDirectory;
 
-  /** {@code service} is the version in {@code snapshot}, whose time decides what has expired. */
+  /**
+   * {@code service} is the version in {@code snapshot}. It skips the entries that have expired at
+   * {@code logTimeMs}, or before their state was saved.
+   */
   public RecordScanner(
       BackupDirectory backups,
       CertifiedSnapshot snapshot,
       ServiceSpec service,
+      long logTimeMs,
       Path scratchDirectory) {
     this.backups = backups;
     this.snapshot = snapshot;
     this.service = service;
+    this.logTimeMs = logTimeMs;
     this.scratchDirectory = scratchDirectory;
     codec = service.getCodec();
   }
@@ -62,7 +68,7 @@ public final class RecordScanner {
       ServiceEntries entries =
           new ServiceEntries(
               StateMigration.migrateBackupState(state, service, snapshot),
-              snapshot.getStatement().getLogTimeMs(),
+              logTimeMs,
               service.withCurrentRevision().findRetentionMs());
       BitSet visitedIndexes = new BitSet();
       ProgressTimer timer = new ProgressTimer(progress);

@@ -182,11 +182,13 @@ public final class IndexWriter {
           insertClients(database, snapshot.listClients(cluster.getGenesis()).values());
           return getCursor();
         });
+    // A change between the checkpoint and the snapshot can need a row that has expired since.
     RecordScanner scanner =
         new RecordScanner(
             backups,
             snapshot,
             new ServiceSpec(version, null),
+            /* logTimeMs= */ 0,
             Path.of(System.getProperty("java.io.tmpdir")));
     for (int object : objects) {
       ObjectLoader loader = new ObjectLoader(database, object);
