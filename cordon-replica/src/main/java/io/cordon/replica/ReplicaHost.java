@@ -100,6 +100,7 @@ public final class ReplicaHost {
     endorser =
         new Endorser(
             context,
+            replicas.changes,
             (object, height) ->
                 replicas.getCopies(object).stream().anyMatch(copy -> copy.hasBatch(height)));
     witness =

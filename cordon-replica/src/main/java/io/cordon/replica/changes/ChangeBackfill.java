@@ -3,6 +3,7 @@ package io.cordon.replica.changes;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
@@ -10,6 +11,7 @@ import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayDeque;
@@ -27,9 +29,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the retained blocks that this host has not executed from other holders. Otherwise moves
- * and lost disks would erode the history. It walks each chain backwards from a block whose digest
- * the host knows, so it trusts no peer, and it runs one step at a time.
+ * Copies the retained blocks that this host has not executed from other hosts. Otherwise moves and
+ * lost disks would erode the history. It walks each chain backwards from a block whose digest the
+ * host knows, so it trusts no peer, and it runs one step at a time.
  */
 final class ChangeBackfill {
   /** A new copy catches up first. */
@@ -39,6 +41,10 @@ final class ChangeBackfill {
   private static final long SLOW_REPLY_MS = 250;
   private static final long REPLY_TIMEOUT_MS = 2_000;
   private static final long MAX_RETRY_DELAY_MS = 600_000;
+
+  /** Holders that are only busy answer before the delay has grown to this. */
+  private static final long WITNESS_RETRY_DELAY_MS = 16_000;
+
   private static final double MAX_SATURATION = 0.5;
 
   /** The unchecked part of one chain. */
@@ -51,6 +57,9 @@ final class ChangeBackfill {
 
     long dueMs;
     long retryDelayMs = START_DELAY_MS;
+
+    /** Only endorsers may have a block that no holder supplies. */
+    boolean asksWitnesses;
 
     Walk(ChangePath path, long timeMs, long dueMs) {
       this.timeMs = timeMs;
@@ -145,8 +154,10 @@ final class ChangeBackfill {
   private void requestPath(Walk walk, ChangePath path) {
     Group group = context.clusterState.getGroup(path.getObject());
     List<Integer> hosts =
-        Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
-            .map(Member::getHost)
+        Stream.concat(
+                streamHolders(group),
+                walk.asksWitnesses ? streamWitnesses(path.getObject()) : Stream.empty())
+            .distinct()
             .filter(host -> host != context.localHost && !walk.failedHosts.contains(host))
             .collect(Collectors.toCollection(ArrayList::new));
     if (!Views.isPlacedOn(group, context.localHost) || walk.timeMs <= path.getAfterTimeMs()) {
@@ -154,6 +165,7 @@ final class ChangeBackfill {
       scheduleStep(STEP_INTERVAL_MS);
     } else if (hosts.isEmpty()) {
       walk.failedHosts.clear();
+      walk.asksWitnesses |= walk.retryDelayMs >= WITNESS_RETRY_DELAY_MS;
       walk.dueMs = context.getNowMs() + walk.retryDelayMs;
       walk.retryDelayMs = Math.min(2 * walk.retryDelayMs, MAX_RETRY_DELAY_MS);
       scheduleStep(STEP_INTERVAL_MS);
@@ -170,6 +182,19 @@ final class ChangeBackfill {
       context.environment.schedule(
           REPLY_TIMEOUT_MS, () -> finishRequest(request, ChangeBlocks.getDefaultInstance()));
     }
+  }
+
+  private static Stream<Integer> streamHolders(Group group) {
+    return Stream.concat(
+            group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+        .map(Member::getHost);
+  }
+
+  private Stream<Integer> streamWitnesses(int object) {
+    Roster roster = context.clusterState.getRoster();
+    return roster.getActiveDomains().stream()
+        .map(domain -> WitnessSelection.selectWitness(context.clusterState, domain, object))
+        .filter(roster::isActiveHost);
   }
 
   private void finishRequest(PendingRequest request, ChangeBlocks reply) {

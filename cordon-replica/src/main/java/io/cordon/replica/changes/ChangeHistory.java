@@ -9,6 +9,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
@@ -16,8 +17,9 @@ import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.DiskQueue;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Stores the blocks that a host's copies compute, and serves them to consumers and new holders. */
+/** Stores the blocks that a host computes, and serves them to consumers and new holders. */
 public final class ChangeHistory {
 
   /** All peers share one client's allowance of open reads. */
@@ -65,6 +67,23 @@ public final class ChangeHistory {
       backfill.startWalk(
           block.getObject(), block.getSequence(), encoded.computeDigest(), block.getLogTimeMs());
     }
+  }
+
+  /** An endorser can be one of the only two correct hosts that compute {@code block}. */
+  public void recordEndorsed(@Nullable EncodedBlock block) {
+    if (enabled && block != null) {
+      store.addBlock(block, /* executed= */ true);
+    }
+  }
+
+  /**
+   * Runs {@code callback} once the log storage, and the blocks up to {@code header}, are durable.
+   */
+  public void syncHeight(ResultHeader header, Runnable callback) {
+    context
+        .environment
+        .getLogStorage()
+        .sync(() -> store.syncBlocks(header.getObject(), header.getHeight(), callback));
   }
 
   /** Returns the highest height that a snapshot may have, so that a crash loses no block. */

@@ -9,6 +9,7 @@ import io.cordon.protocol.runtime.Metrics;
 import io.cordon.replica.proto.ChangeRun;
 import io.cordon.replica.store.DiskQueue;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ChangeStore {
   private final LongConsumer errorCounter;
   private final LongConsumer servedCounter;
   private final Map<Long, Integer> readCountsBySource = new HashMap<>();
+  private final List<Runnable> waitingSyncs = new ArrayList<>();
   private RunBuffer collecting = new RunBuffer();
   private RunBuffer writing = new RunBuffer();
   private boolean writeScheduled;
@@ -113,6 +115,18 @@ final class ChangeStore {
     return writeFailed
         ? Long.MAX_VALUE
         : Math.min(collecting.getFirstHeight(object), writing.getFirstHeight(object)) - 1;
+  }
+
+  /**
+   * Writes at once, and runs {@code callback} when the durable height has reached {@code height}.
+   */
+  void syncBlocks(int object, long height, Runnable callback) {
+    if (getDurableHeight(object) >= height) {
+      callback.run();
+    } else {
+      waitingSyncs.add(() -> syncBlocks(object, height, callback));
+      startWrite();
+    }
   }
 
   /** The callback gets nothing after a read error, or if {@code source} has too many open reads. */
@@ -193,6 +207,9 @@ final class ChangeStore {
   private void finishWrite(boolean failed) {
     writeRunning = false;
     writeFailed = failed;
+    List<Runnable> syncs = List.copyOf(waitingSyncs);
+    waitingSyncs.clear();
+    syncs.forEach(Runnable::run);
     scheduleWrite();
   }
 

@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.proto.BatchRequest;
@@ -41,6 +42,7 @@ public final class Endorser {
   private static final int COPY_MEMORY_DIVISOR = 4;
 
   private final ReplicaContext context;
+  private final ChangeHistory changes;
   private final BiPredicate<Integer, Long> copyHasBatch;
   private final ProofBudget budget = new ProofBudget();
   private final ProposalBudget proposalBudget = new ProposalBudget();
@@ -49,9 +51,11 @@ public final class Endorser {
   private boolean placementChanged;
 
   /** {@code copyHasBatch} tells whether a local copy of an object has the batch of a height. */
-  public Endorser(ReplicaContext context, BiPredicate<Integer, Long> copyHasBatch) {
+  public Endorser(
+      ReplicaContext context, ChangeHistory changes, BiPredicate<Integer, Long> copyHasBatch) {
     this.copyHasBatch = copyHasBatch;
     this.context = context;
+    this.changes = changes;
   }
 
   public void start() {
@@ -185,7 +189,7 @@ public final class Endorser {
 
   private ObjectEndorser openObject(int object) {
     return objects.computeIfAbsent(
-        object, _ -> new ObjectEndorser(context, budget, proposalBudget, object));
+        object, _ -> new ObjectEndorser(context, changes, budget, proposalBudget, object));
   }
 
   private void handleTick() {

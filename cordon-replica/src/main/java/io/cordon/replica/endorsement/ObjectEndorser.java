@@ -6,6 +6,7 @@ import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.MissingStateException;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
@@ -19,6 +20,7 @@ import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
@@ -59,7 +61,9 @@ final class ObjectEndorser {
 
   private sealed interface Outcome {}
 
-  private record Execution(Batch batch, ResultHeader header, PartialCopy copy) implements Outcome {}
+  private record Execution(
+      Batch batch, ResultHeader header, PartialCopy copy, @Nullable EncodedBlock changeBlock)
+      implements Outcome {}
 
   private enum Failure implements Outcome {
     INVALID_PROOF,
@@ -69,6 +73,7 @@ final class ObjectEndorser {
   final EndorsedBatches batches;
   final StorageVoter storageVoter;
   private final ReplicaContext context;
+  private final ChangeHistory changes;
   private final ProofBudget budget;
   private final int object;
   private final TrustedChain chain = new TrustedChain();
@@ -93,8 +98,13 @@ final class ObjectEndorser {
   private long lastReportMs = Long.MIN_VALUE / 2;
 
   ObjectEndorser(
-      ReplicaContext context, ProofBudget budget, ProposalBudget proposalBudget, int object) {
+      ReplicaContext context,
+      ChangeHistory changes,
+      ProofBudget budget,
+      ProposalBudget proposalBudget,
+      int object) {
     this.context = context;
+    this.changes = changes;
     this.budget = budget;
     this.object = object;
     batches = new EndorsedBatches(context, object);
@@ -399,7 +409,10 @@ final class ObjectEndorser {
             ExecutedBatch executed =
                 context.executor.executeBatch(state, entry, batch, clients, service);
             return new Execution(
-                batch, executed.header(), PartialCopy.createAfter(start, executed));
+                batch,
+                executed.header(),
+                PartialCopy.createAfter(start, executed),
+                executed.changeBlock());
           } catch (InvalidMessageException | MissingStateException e) {
             return Failure.INVALID_PROOF;
           } catch (VirtualMachineError | LinkageError e) {
@@ -444,6 +457,7 @@ final class ObjectEndorser {
     copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
     batches.storeBatch(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
+    changes.recordEndorsed(execution.changeBlock());
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);
     }
@@ -465,18 +479,14 @@ final class ObjectEndorser {
     }
   }
 
+  /** No host executes the heights of a certified checkpoint again, so their changes are synced. */
   private void submitReport(ResultHeader header) {
     if (chain.isUncertifiedCheckpoint(header.getHeight()) && chain.isSignable(header.getHeight())) {
       lastReportMs = context.getNowMs();
-      context
-          .environment
-          .getLogStorage()
-          .sync(
-              () ->
-                  context
-                      .outbox
-                      .getPayload()
-                      .addCheckpointReports(Endorsements.createReport(header)));
+      changes.syncHeight(
+          header,
+          () ->
+              context.outbox.getPayload().addCheckpointReports(Endorsements.createReport(header)));
     }
   }
 

@@ -53,6 +53,22 @@ class ChangeStoreTest {
   }
 
   @Test
+  void aSyncWaitsForBlocksThatArriveDuringAWriteButNotForTheWriteDelay() {
+    List<Long> syncedHeights = new ArrayList<>();
+    addBlocks(chain, 0, 100);
+    store.syncBlocks(1, 100, () -> syncedHeights.add(store.getDurableHeight(1)));
+    addBlocks(chain, 100, 200);
+    store.syncBlocks(1, 200, () -> syncedHeights.add(store.getDurableHeight(1)));
+    assertThat(syncedHeights).isEmpty();
+
+    cluster.runForMs(200);
+
+    assertThat(syncedHeights).containsExactly(100L, Long.MAX_VALUE - 1);
+    restartStore();
+    assertServes(chain, 200, 0);
+  }
+
+  @Test
   void findsEachObjectAndEachForkInSealedFiles() {
     TestChain fork = new TestChain(1).appendBlocks(100, "first").appendBlocks(100, "restored");
     List<TestChain> others =

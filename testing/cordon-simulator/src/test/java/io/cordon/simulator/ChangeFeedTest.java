@@ -8,10 +8,14 @@ import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
 import io.cordon.simulator.faults.FaultKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,13 +70,68 @@ class ChangeFeedTest {
           simulation.compromiseDomain(0);
           sendLoad(10_000);
           for (SimulatedHost host : simulation.cluster.getHosts()) {
-
-            host.eraseDisk();
-            host.restart();
+            replaceDisk(host);
             simulation.runForMs(30_000);
             simulation.waitUntilServing("the loss of a disk", /* outage= */ false);
           }
           feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void blocksThatOnlyEndorsersComputedOutlastTheMembers() {
+    parameters.setRoundIntervalMs(100);
+    runScript(
+        TestCluster.newBuilder()
+            .setDomains(13, 2)
+            .setObjects(1, 4)
+            .setCapacity(2)
+            .customizeGenesis(
+                genesis ->
+                    genesis
+                        .getObjectsBuilder(0)
+                        .addAllPinnedDomains(IntStream.range(0, 13).boxed().toList())),
+        () -> {
+          simulation.workload.startLoad(20);
+          simulation.runForMs(8_000);
+          List<SimulatedHost> members = listHosts(getGroup().getView().getMembersList());
+          List<SimulatedHost> learners = listHosts(getGroup().getCandidatesList());
+          learners.forEach(SimulatedHost::crash);
+          simulation.runForMs(6_000);
+          learners.forEach(SimulatedHost::restart);
+          members.forEach(this::replaceDisk);
+          simulation.runForMs(10_000);
+          stopLoad();
+          simulation.waitUntilServing("the loss of the members", /* outage= */ false);
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void holdersThatAllLackTheHistoryCopyItFromEndorsers() {
+    parameters.setCopyCount(4).setRoundIntervalMs(100).setCheckpointIntervalMs(500);
+    runScript(
+        TestCluster.newBuilder().setDomains(10, 1).setObjects(1, 4),
+        () -> {
+          simulation.workload.startLoad(40);
+          // A replay recomputes the blocks after a snapshot.
+          while (countSnapshots() < 8) {
+            simulation.runForMs(100);
+          }
+          simulation.workload.stopLoad();
+          List<SimulatedHost> holders = listHosts(Views.listHolders(getGroup()));
+          for (SimulatedHost host : holders) {
+            host.crash();
+            host.getChangeDisk().files.erase();
+            host.restart();
+          }
+          simulation.runForMs(15_000);
+          assertThat(listIncompleteCounts(holders)).containsOnly(1L);
+
+          simulation.runForMs(30_000);
+
+          assertThat(listIncompleteCounts(holders)).containsOnly(0L);
+          assertThat(listHosts(Views.listHolders(getGroup()))).isEqualTo(holders);
         });
   }
 
@@ -137,6 +196,25 @@ class ChangeFeedTest {
         });
   }
 
+  private Group getGroup() {
+    return simulation.getClusterState().getGroup(0);
+  }
+
+  private List<SimulatedHost> listHosts(List<Member> replicas) {
+    return replicas.stream().map(Member::getHost).map(simulation.cluster::getHost).toList();
+  }
+
+  private List<Long> listIncompleteCounts(List<SimulatedHost> hosts) {
+    return hosts.stream()
+        .map(host -> host.getEnvironment().getMetrics().getValue("change_incomplete_objects"))
+        .toList();
+  }
+
+  private void replaceDisk(SimulatedHost host) {
+    host.eraseDisk();
+    host.restart();
+  }
+
   private long countSnapshots() {
     return simulation.cluster.getHosts().stream()
         .mapToLong(host -> host.getEnvironment().getMetrics().getValue("replica_snapshots"))
@@ -155,13 +233,12 @@ class ChangeFeedTest {
   }
 
   private void runScript(int domainCount, Runnable script) {
+    runScript(TestCluster.newBuilder().setDomains(domainCount, 1).setObjects(3, 4), script);
+  }
+
+  private void runScript(TestCluster.Builder builder, Runnable script) {
     TestCluster cluster =
-        TestCluster.newBuilder()
-            .setDomains(domainCount, 1)
-            .setObjects(3, 4)
-            .addClientRole(Role.ROLE_CHANGEFEED)
-            .setParameters(parameters.build())
-            .build();
+        builder.addClientRole(Role.ROLE_CHANGEFEED).setParameters(parameters.build()).build();
     feed =
         new FeedSimulation(
             new Scenario(
