@@ -30,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Certifies, disputes and voids checkpoints.
@@ -126,6 +127,12 @@ public final class Checkpoints {
    */
   private static void addReport(
       PendingCheckpoint.Builder pending, int domain, CheckpointReport report) {
+    // Equal roots share one instance, which makes their later comparisons cheap.
+    ByteString root =
+        pending.getReportsCount() > 0
+                && pending.getReports(0).getStateRoot().equals(report.getStateRoot())
+            ? pending.getReports(0).getStateRoot()
+            : report.getStateRoot();
     int earlierCount = 0;
     for (int index = 0; index < pending.getReportsCount(); index++) {
       if (pending.getReports(index).getDomain() == domain && ++earlierCount == 2) {
@@ -136,7 +143,7 @@ public final class Checkpoints {
         RootReport.newBuilder()
             .setReplicaId(report.getReplicaId())
             .setDomain(domain)
-            .setStateRoot(report.getStateRoot()));
+            .setStateRoot(root));
   }
 
   /**
@@ -145,39 +152,66 @@ public final class Checkpoints {
    */
   private void countReports(GroupState group, PendingCheckpoint.Builder pending) {
     long height = pending.getCheckpoint().getHeight();
-    Map<ByteString, Integer> memberCounts = new HashMap<>();
-    for (RootReport report : pending.getReportsList()) {
-      int increment = group.findMember(report.getReplicaId()) == null ? 0 : 1;
-      if (state.roster.isActiveDomain(report.getDomain())
-          && memberCounts.merge(report.getStateRoot(), increment, Integer::sum) >= group.getQuorum()
-          && !group.checkpoints.certified.containsKey(height)
-          && CheckpointEndorsements.hasEnoughDomains(
-              state, group, pending, report.getStateRoot())) {
-        group.checkpoints.certified.put(
-            height,
-            CertifiedCheckpoint.newBuilder()
-                .setCheckpoint(
-                    pending.getCheckpoint().toBuilder().setStateRoot(report.getStateRoot())));
-        if (state.isEnabled(ProtocolFeature.CHECKPOINT_REFUTATION)
-            && group.getQuorum() <= state.roster.getMaxFaulty()) {
-          pending.setRefutationEndMs(state.getActiveMs() + state.timeouts.disputeMs);
-        }
-        group.chain.discardBatchesUpTo(
-            Math.min(height, group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
-        state.changes.markGroupChanged(group);
+    if (!group.checkpoints.certified.containsKey(height)
+        && findCertifiableRoot(group, pending) instanceof ByteString root) {
+      group.checkpoints.certified.put(
+          height,
+          CertifiedCheckpoint.newBuilder()
+              .setCheckpoint(pending.getCheckpoint().toBuilder().setStateRoot(root)));
+      if (state.isEnabled(ProtocolFeature.CHECKPOINT_REFUTATION)
+          && group.getQuorum() <= state.roster.getMaxFaulty()) {
+        pending.setRefutationEndMs(state.getActiveMs() + state.timeouts.disputeMs);
       }
-    }
-    if (group.checkpoints.certified.get(height) instanceof CertifiedCheckpoint.Builder certified) {
-      memberCounts.putIfAbsent(certified.getCheckpoint().getStateRoot(), 0);
+      group.chain.discardBatchesUpTo(
+          Math.min(height, group.chain.getHeight() - Ordering.MAX_UNCERTIFIED_HEIGHTS));
+      state.changes.markGroupChanged(group);
     }
     updateUnconfirmed(group, pending);
-    boolean disputed = memberCounts.size() > 1;
+    boolean disputed = hasDifferentRoots(group, pending);
     if (disputed != (pending.getDisputeEndMs() != 0)) {
       pending
           .clearStepsDemanded()
           .setDisputeEndMs(disputed ? state.getActiveMs() + state.timeouts.disputeMs : 0);
       state.changes.markGroupChanged(group);
     }
+  }
+
+  private @Nullable ByteString findCertifiableRoot(
+      GroupState group, PendingCheckpoint.Builder pending) {
+    if (pending.getReportsCount() < group.getQuorum()) {
+      return null;
+    }
+    Map<ByteString, Integer> memberCounts = new HashMap<>();
+    for (RootReport report : pending.getReportsList()) {
+      // Neither a learner's report nor a further member's changes the outcome for a root.
+      if (group.findMember(report.getReplicaId()) != null
+          && state.roster.isActiveDomain(report.getDomain())
+          && memberCounts.merge(report.getStateRoot(), 1, Integer::sum) == group.getQuorum()
+          && CheckpointEndorsements.hasEnoughDomains(
+              state, group, pending, report.getStateRoot())) {
+        return report.getStateRoot();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the active domains' reports and the certified root are not all equal. */
+  private boolean hasDifferentRoots(GroupState group, PendingCheckpoint.Builder pending) {
+    ByteString root =
+        group.checkpoints.certified.get(pending.getCheckpoint().getHeight())
+                instanceof CertifiedCheckpoint.Builder certified
+            ? certified.getCheckpoint().getStateRoot()
+            : null;
+    for (int index = 0; index < pending.getReportsCount(); index++) {
+      RootReport report = pending.getReports(index);
+      if (state.roster.isActiveDomain(report.getDomain())) {
+        if (root != null && !root.equals(report.getStateRoot())) {
+          return true;
+        }
+        root = report.getStateRoot();
+      }
+    }
+    return false;
   }
 
   /**
@@ -212,10 +246,13 @@ public final class Checkpoints {
       reportingDomains.set(report.getDomain(), state.roster.isActiveDomain(report.getDomain()));
     }
 
+    if (reportingDomains.cardinality() > state.roster.getMaxFaulty()) {
+      return false;
+    }
     // A new learner replays this height, but its join can name a later checkpoint.
     int holderCount =
         state.isEnabled(ProtocolFeature.LEARNERS) ? group.countHolders(checkpoint.getHeight()) : 0;
-    return Math.max(reportingDomains.cardinality(), holderCount) <= state.roster.getMaxFaulty()
+    return holderCount <= state.roster.getMaxFaulty()
         && (group.members.stream()
                 .anyMatch(member -> member.reportedHeight < checkpoint.getHeight())
             || group.formerMembers.stream()

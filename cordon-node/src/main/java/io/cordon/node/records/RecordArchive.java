@@ -12,9 +12,13 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.SignedBlockHeader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -30,9 +34,14 @@ public final class RecordArchive {
     private final byte[] statement;
     private final SignedBlockHeader blockHeader;
     private final ByteString blockContent;
+    final long replicaId;
+    final long height;
     long expiryMs = Long.MAX_VALUE;
+    boolean replaced;
 
     Entry(BlockRecord statement, Commit.Block block) {
+      this.replicaId = BlockRecords.getReplicaId(statement);
+      this.height = BlockRecords.getStatedCheckpoint(statement).getHeight();
       this.statement = statement.toByteArray();
       this.blockHeader = block.signedHeader();
       this.blockContent = block.content();
@@ -48,10 +57,14 @@ public final class RecordArchive {
 
   private final int domain;
 
-  /** By replica id, in order of object, and by height. Records of one block share its content. */
-  private final TreeMap<Long, TreeMap<Long, Entry>> entries =
-      new TreeMap<>(
-          Comparator.comparing(ReplicaIds::getObject).thenComparing(Comparator.naturalOrder()));
+  /** By object, replica id and height. Records of one block share its content. */
+  private final Map<Integer, TreeMap<Long, TreeMap<Long, Entry>>> entries = new HashMap<>();
+
+  /** The entries that were current at the last sweep, or are newer. A sweep visits no others. */
+  private final List<Entry> currentEntries = new ArrayList<>();
+
+  /** The other entries, in order of expiry. */
+  private final Queue<Entry> auditedEntries = new ArrayDeque<>();
 
   public RecordArchive(int domain) {
     this.domain = domain;
@@ -59,12 +72,14 @@ public final class RecordArchive {
 
   public void addRecords(Commit commit, List<AcceptedRecord> records) {
     for (AcceptedRecord accepted : records) {
-      BlockRecord record = accepted.record();
-      entries
-          .computeIfAbsent(BlockRecords.getReplicaId(record), _ -> new TreeMap<>())
-          .put(
-              BlockRecords.getStatedCheckpoint(record).getHeight(),
-              new Entry(record, commit.blocks().get(accepted.blockIndex())));
+      Entry entry = new Entry(accepted.record(), commit.blocks().get(accepted.blockIndex()));
+      currentEntries.add(entry);
+      if (getReplicas(ReplicaIds.getObject(entry.replicaId))
+              .computeIfAbsent(entry.replicaId, _ -> new TreeMap<>())
+              .put(entry.height, entry)
+          instanceof Entry previous) {
+        previous.replaced = true;
+      }
     }
   }
 
@@ -73,32 +88,52 @@ public final class RecordArchive {
    * them for {@link Limits#AUDIT_WINDOW_MS} more, as starts of proofs against receipts.
    */
   public void removeExpired(ClusterStateMachine stateMachine, long nowMs) {
-    entries.forEach(
-        (replicaId, byHeight) -> {
-          byHeight.forEach(
-              (height, entry) -> {
-                if (entry.expiryMs == Long.MAX_VALUE
-                    && !stateMachine.isCurrentRecord(replicaId, height)) {
-                  boolean audited =
-                      stateMachine.hasReplicaIn(ReplicaIds.getObject(replicaId), domain);
-                  entry.expiryMs = nowMs + (audited ? Limits.AUDIT_WINDOW_MS : 0);
-                }
-              });
-          byHeight.values().removeIf(entry -> nowMs >= entry.expiryMs);
-        });
-    entries.values().removeIf(Map::isEmpty);
+    List<Entry> sweptEntries = List.copyOf(currentEntries);
+    currentEntries.clear();
+    for (Entry entry : sweptEntries) {
+      if (entry.replaced) {
+        continue;
+      }
+      if (stateMachine.isCurrentRecord(entry.replicaId, entry.height)) {
+        currentEntries.add(entry);
+      } else if (stateMachine.hasReplicaIn(ReplicaIds.getObject(entry.replicaId), domain)) {
+        entry.expiryMs = nowMs + Limits.AUDIT_WINDOW_MS;
+        auditedEntries.add(entry);
+      } else {
+        removeEntry(entry);
+      }
+    }
+    while (auditedEntries.peek() instanceof Entry entry && nowMs >= entry.expiryMs) {
+      removeEntry(auditedEntries.remove());
+    }
+  }
+
+  private void removeEntry(Entry entry) {
+    getReplicas(ReplicaIds.getObject(entry.replicaId))
+        .computeIfPresent(
+            entry.replicaId,
+            (_, byHeight) -> {
+              byHeight.remove(entry.height, entry);
+              return byHeight.isEmpty() ? null : byHeight;
+            });
+  }
+
+  private TreeMap<Long, TreeMap<Long, Entry>> getReplicas(int object) {
+    return entries.computeIfAbsent(object, _ -> new TreeMap<>());
   }
 
   /** Records of excluded domains come last, because they can only refute a checkpoint. */
   List<BlockRecord> findRecords(RecordQuery query, Roster roster) {
     if (query.getReplicaId() != 0) {
       var lower =
-          entries.getOrDefault(query.getReplicaId(), new TreeMap<>()).lowerEntry(query.getHeight());
+          entries
+              .getOrDefault(ReplicaIds.getObject(query.getReplicaId()), new TreeMap<>())
+              .getOrDefault(query.getReplicaId(), new TreeMap<>())
+              .lowerEntry(query.getHeight());
       return lower == null ? List.of() : List.of(lower.getValue().decodeRecord());
     }
-    return entries.tailMap(ReplicaIds.createReplicaId(query.getObject(), 0)).entrySet().stream()
-        .takeWhile(replica -> ReplicaIds.getObject(replica.getKey()) == query.getObject())
-        .flatMap(replica -> Stream.ofNullable(replica.getValue().get(query.getHeight())))
+    return entries.getOrDefault(query.getObject(), new TreeMap<>()).values().stream()
+        .flatMap(byHeight -> Stream.ofNullable(byHeight.get(query.getHeight())))
         .map(Entry::decodeRecord)
         .filter(record -> BlockRecords.matchesQuery(record, query))
         .sorted(Comparator.comparing(record -> !roster.isActiveHost(record.getBlock().getHost())))
