@@ -1,0 +1,61 @@
+# The fixed cost of a batch and of a copy
+
+## Problem
+
+Three measurements had become worse since 0.3.0. Forty domains with 300 groups on one machine failed 1,807 to 9,558 of 60,000 requests. Seven domains peaked at
+44,100 requests/s against 61,100. And a one-core host of the reference deployment was 57% busy, with half of its execution in `pread`.
+
+## Profiles
+
+The guess for 40 domains was the page store: a commit and its syncs for each of 150 copies. **That was wrong.** A copy with one request a batch writes a version every 40 s,
+and the disk threads had 0.5% of the samples. These shares are from async-profiler on four of the 40 managers, at 34cfba67, which already skipped idle ticks.
+
+| part | % of a manager's CPU time |
+|---|---|
+| The cluster state machine, its feed and its record archive | 24 |
+| Block intake, with signatures | 8 |
+| Ticks of the copies | 5 to 6 |
+| Batches, headers and order entries on the event loop | 11 |
+| Execution | 8 |
+| Authenticating requests and headers | 7 |
+| Sockets and TLS | 7 |
+| Compiler; collector; the log's writer | 6; 4; 2 |
+
+No Java method had 2% of the samples itself. The code is C1's, and runs with cold caches: the tick of a copy with nothing to do took 20 µs here, and 38 µs on a one-core host.
+So the roofline is not the hashes and signatures, which are about a sixth, but the number of distinct objects that an event touches.
+
+## Changes
+
+The gains in percent are shares of local profiles before the change, so they are upper bounds. Only the rows with runs were timed.
+
+| change | gain |
+|---|---|
+| An idle copy gets every fifth tick, and a holder whose group is current is not reconciled | Ticks were 8.6% |
+| Checkpoints are compared only when an input has changed | 2.2% |
+| The log's index has a tree for each partition, and the writer holds a key's slot | 3% |
+| `ObjectRouter` clones its digest, and a header is hashed once for its record | 0.6% and more |
+| These four together, with 40 domains, in three alternating runs | 13.3, 13.5 and 13.1 ms a request fell to 12.4, 12.6 and 12.1. Failed requests fell from 5,466, 6,174 and 1,514 to 2,120, 2,050 and 148. |
+| Reports are counted only until a root is certified, and the record archive sweeps only current entries | Of 3.4% and 2.2% |
+| A version at most every 4 s, not 500 ms | See below |
+| An imported state file leaves the kernel's cache | See below |
+
+The first version of the idle ticks failed 2 requests in `OverloadTest`, after a pause. It had also skipped the samples of the admission rates, and repeated votes up to 200 ms late.
+Members now sample on every tick, and a due vote ends the idleness. The two were not tested separately.
+
+### Versions of hot copies
+
+With 7 domains an object gets 3,000 requests/s, so a version was always due, and each wrote the pages of the stored results and nearly all groups again.
+A longer interval costs a restart up to 3.5 s more of the copy's load to replay. The reference deployment's ordinary copies write every 10 s, and are not affected.
+
+### Reads on the reference hosts
+
+In `PageStoreTrial`, with all files cached, `pread` is 13% of execution. On the real hosts it was 46%, or about 13 µs a read. A host there has 4 GiB, a manager of 0.9 GB and 2.6 GB of page files, which
+would just fit. But it had read 2.1 GB of state files through the same cache. They are now evicted chunk by chunk.
+
+## Not adopted
+
+| option | reason |
+|---|---|
+| More inlining in C1 (`C1MaxInlineSize=80`) | 13.1, 12.5 and 12.3 ms a request against 12.1, 12.4 and 12.7, and a slower start |
+| Reading a small group together with the pages before it | Not built. It would save one of two reads, which is 2.5% of a warm `PageStoreTrial`, and more when the states exceed the memory. |
+| Records that hold only a page's changes | Not built. Versions are a fifth of that trial, and the collector, which copies the unwritten pages, another fifth. |
