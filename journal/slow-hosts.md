@@ -13,6 +13,9 @@ The [previous trial of the main job](rounds-with-learners.md#fourth-run) failed 
 | The two slowest members verified 1,300 and 2,000 signatures a second, where 600 is normal. | A demanded vote verified a batch that the member had already authenticated. So a probe made a slow member slower. |
 | One host entered purgatory 31 s before the load started. | It was still importing 2.2 GB of initial states, and owed its first checkpoint reports. |
 
+My first fix for the last one waited five minutes for a first report. An independent check showed that one member could then stop its object for 42 s, because ordering ends at 256 checkpoints that are not final.
+The wait now also ends at 32 of them.
+
 ## Options for the repeats
 
 The simulator's `OverloadTest.goodputHoldsAndShedRequestsEndQuickly`, four cases with each of two seeds:

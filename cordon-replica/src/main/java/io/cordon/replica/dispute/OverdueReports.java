@@ -15,6 +15,9 @@ import java.util.TreeMap;
 public final class OverdueReports {
   private static final long LOADING_GRACE_PERIODS = 15;
 
+  /** None becomes final without every member's report, and the log slows an object from 128 on. */
+  private static final int MAX_LOADING_CHECKPOINTS = 32;
+
   /** By active time, the height up to which the log had accepted this member's reports. */
   private final TreeMap<Long, Long> ownHeights = new TreeMap<>();
 
@@ -51,9 +54,10 @@ public final class OverdueReports {
       return List.of();
     }
     ownHeights.headMap(due.getKey()).clear();
-    // A group that certifies nothing without those members does not wait for them.
+    // A group does not wait if it certifies nothing without those members, or too much.
     boolean loading =
         activeTimeMs - firstActiveTimeMs < loadingMs
+            && group.getCheckpointsCount() < MAX_LOADING_CHECKPOINTS
             && role.getLatestCheckpoint().getHeight() >= due.getValue();
     List<Long> replicaIds = new ArrayList<>();
     for (int i = 0; i < group.getReportedHeightsCount(); i++) {
