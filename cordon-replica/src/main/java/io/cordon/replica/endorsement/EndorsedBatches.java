@@ -1,6 +1,8 @@
 package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
@@ -13,6 +15,7 @@ import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
+import io.cordon.replica.proto.HeightProof;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,6 +54,14 @@ final class EndorsedBatches {
     this.context = context;
     this.object = object;
     storage = context.environment.getLogStorage();
+  }
+
+  static Batch decodeBatch(OrderEntry entry, HeightProof proof) throws InvalidMessageException {
+    Batch batch = Messages.parseMessage(Batch.parser(), proof.getBatch());
+    if (!MessageDigests.hashBatch(batch).equals(entry.getBatchDigest())) {
+      throw new InvalidMessageException("the batch is not that of height %d", entry.getHeight());
+    }
+    return batch;
   }
 
   boolean isEmpty() {

@@ -9,8 +9,6 @@ import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
@@ -393,7 +391,7 @@ final class ObjectEndorser {
             Batch batch =
                 abandoned
                     ? Batch.newBuilder().setObject(object).build()
-                    : decodeBatch(entry, proof);
+                    : EndorsedBatches.decodeBatch(entry, proof);
             Service service =
                 context
                     .services
@@ -440,15 +438,6 @@ final class ObjectEndorser {
       acceptExecution(execution);
     }
     advanceRequests();
-  }
-
-  private static Batch decodeBatch(OrderEntry entry, HeightProof proof)
-      throws InvalidMessageException {
-    Batch batch = Messages.parseMessage(Batch.parser(), proof.getBatch());
-    if (!MessageDigests.hashBatch(batch).equals(entry.getBatchDigest())) {
-      throw new InvalidMessageException("the batch is not that of height %d", entry.getHeight());
-    }
-    return batch;
   }
 
   private void acceptExecution(Execution execution) {
