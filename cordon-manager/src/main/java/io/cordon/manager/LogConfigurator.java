@@ -29,6 +29,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.start();
     loggers.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
     loggers.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    // It warns if there is only a loopback interface, but nothing depends on a unique channel id.
+    loggers.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     setProductLevel(loggers, Level.WARN);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
