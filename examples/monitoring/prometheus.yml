@@ -1,3 +1,6 @@
+global:
+  # With the default of 1m, the alert of a stalled log would take up to 2 minutes.
+  evaluation_interval: 5s
 scrape_configs:
   - job_name: cordon
     scrape_interval: 5s

@@ -1,5 +1,7 @@
 package io.cordon.gateway;
 
+import java.util.logging.Logger;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
@@ -35,6 +37,14 @@ public final class TraceExporter implements AutoCloseable {
   private static final long SLOW_REQUEST_NS = TimeUnit.SECONDS.toNanos(1);
   private static final AttributeKey<Boolean> SLOW_OR_FAILED =
       AttributeKey.booleanKey("cordon.slow_or_failed");
+
+  /** Keeps the SDK's logger, and with it the handler, from being collected. */
+  private static final Logger SDK_LOGGER = Logger.getLogger("io.opentelemetry");
+
+  static {
+    SDK_LOGGER.setUseParentHandlers(false);
+    SDK_LOGGER.addHandler(new SLF4JBridgeHandler());
+  }
 
   /** Omits tracestate, which is free text. */
   private static final TextMapGetter<RequestTrace> HEADER_GETTER =
