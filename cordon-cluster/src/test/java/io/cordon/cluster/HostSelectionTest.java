@@ -85,6 +85,28 @@ class HostSelectionTest {
     driver.runUntil(this::areGroupsFull, 30_000);
   }
 
+  @Test
+  void theFirstStandbyTakesTheLearnerForWhichTheOtherHostLacksCapacity() {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setHostCounts(3, 1, 1, 1, 1, 1)
+                .setCapacity(36)
+                .customizeGenesis(
+                    genesis -> genesis.getMembershipBuilder().getHostsBuilder(2).setCapacity(12))
+                .setObjects(12, 4)
+                .setParameters(LogDriver.createCopyParameters(6)));
+    driver.getPayload(0).addDrainRequestsBuilder().setHost(0).setDraining(true);
+    driver.runFor(20_000);
+    driver.getPayload(0).addDrainRequestsBuilder().setHost(0).setDraining(false);
+    driver.getPayload(0).addDrainRequestsBuilder().setHost(1).setDraining(true);
+    driver.runFor(20_000);
+    assertThat(
+            IntStream.range(0, 3)
+                .map(host -> driver.clusterState.getPlacedObjects(host).cardinality()))
+        .containsExactly(1, 0, 11);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 0, 1", "true, 60000, 0", "false, 0, 0"})
   void aHostWithoutMemoryIsSkippedUntilItsOwnDomainsReportExpires(

@@ -1,7 +1,5 @@
 package io.cordon.gateway;
 
-import java.util.logging.Logger;
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
@@ -24,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
  * Exports requests as OpenTelemetry spans. It creates them once the response is known, so it can

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Chooses a candidate's host within a domain, by capacity, memory and running transfers. */
@@ -219,6 +220,21 @@ public final class HostSelector {
       }
     }
     return hosts;
+  }
+
+  /**
+   * Returns the hosts that can take a learner, which is {@code required} if settling needs it.
+   * Another host can have capacity for a member alone, and the first standby then takes the
+   * learner.
+   */
+  List<Integer> findLearnerHosts(GroupState group, int domain, boolean required) {
+    Predicate<Integer> hasCapacity =
+        required ? this::hasRequiredCopyCapacity : this::hasSpareCapacity;
+    List<Integer> hosts = findEligibleHosts(group, domain, /* lastResort= */ false);
+    if (hosts.stream().noneMatch(hasCapacity) && state.isEnabled(ProtocolFeature.LEARNERS)) {
+      hosts = findEligibleHosts(group, domain, /* lastResort= */ false, hosts);
+    }
+    return hosts.stream().filter(hasCapacity).toList();
   }
 
   /** Returns the hosts on which the group's votes would join a bundle, or else all of them. */

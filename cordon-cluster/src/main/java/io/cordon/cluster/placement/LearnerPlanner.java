@@ -258,14 +258,6 @@ final class LearnerPlanner {
       return List.of();
     }
     return (required ? requiredCopyHosts : spareHosts)
-        .computeIfAbsent(
-            domain,
-            _ ->
-                hostSelector.findEligibleHosts(group, domain, /* lastResort= */ false).stream()
-                    .filter(
-                        required
-                            ? hostSelector::hasRequiredCopyCapacity
-                            : hostSelector::hasSpareCapacity)
-                    .toList());
+        .computeIfAbsent(domain, _ -> hostSelector.findLearnerHosts(group, domain, required));
   }
 }
