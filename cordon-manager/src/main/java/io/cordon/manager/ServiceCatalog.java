@@ -5,6 +5,7 @@ import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ public final class ServiceCatalog implements ServiceResolver {
   private final Map<ByteString, ServiceJar> jarsByDigest = new ConcurrentHashMap<>();
   private final Map<Path, FileVersion> scannedFiles = new HashMap<>();
   private final AtomicReference<@Nullable ServiceVersion> firstJarVersion = new AtomicReference<>();
+  private final AtomicBoolean processRequested = new AtomicBoolean();
   private long lastScanNs = System.nanoTime() - SCAN_INTERVAL_NS;
 
   /** The directory may be null or absent. */
@@ -83,9 +86,14 @@ public final class ServiceCatalog implements ServiceResolver {
     return findJarService(version, /* isLegacy= */ true);
   }
 
+  /** Operators ask for these before they activate a jar, whose requests would wait for a JVM. */
   @Override
   public List<ByteString> listJarDigests() {
-    return listJars().stream().map(ServiceJar::getDigest).toList();
+    List<ServiceJar> jars = listJars();
+    if (!jars.isEmpty() && !processRequested.getAndSet(true)) {
+      RemoteService.startProcess();
+    }
+    return jars.stream().map(ServiceJar::getDigest).toList();
   }
 
   public Optional<ServiceJar> findJar(ServiceVersion version) {

@@ -30,6 +30,21 @@ public final class RemoteService implements CachingService {
     this.name = name;
   }
 
+  /** Starts the service process in the background, without any jar's code. */
+  public static void startProcess() {
+    Thread.ofPlatform()
+        .name("cordon-service-start")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                ServiceProcess.openConnection(/* isLegacy= */ false).close();
+              } catch (IOException _) {
+                // The first load of a jar tries again, and reports the failure.
+              }
+            });
+  }
+
   /** Blocks until the jar's initializers have returned. */
   public static RemoteService loadService(ServiceCode code) {
     ConnectionPool pool = new ConnectionPool(code);
