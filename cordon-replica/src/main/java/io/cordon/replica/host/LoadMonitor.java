@@ -28,6 +28,11 @@ public final class LoadMonitor {
   private static final double BASE_LATENCY_PERIOD_MS = 4_000;
   private static final double EXECUTION_PERIOD_MS = 500;
 
+  /** A batch costs about as much as this many requests. See journal/batch-cost.md. */
+  private static final int SMALL_BATCH_REQUESTS = 4;
+
+  private static final double BATCH_SAMPLE_WEIGHT = 1.0 / 128;
+
   /** Keeps the first seconds of an overload from raising the base latency much. */
   private static final double MAX_BASE_STEP_MS = 200;
 
@@ -45,6 +50,7 @@ public final class LoadMonitor {
   private double executionShare;
   private long executionChangedAtMs;
   private boolean executing;
+  private double averageBatchRequests = 2 * SMALL_BATCH_REQUESTS;
 
   LoadMonitor(Environment environment) {
     this.environment = environment;
@@ -82,6 +88,18 @@ public final class LoadMonitor {
   /** Returns whether the host has had an execution task for most of the recent time. */
   public boolean isMostlyExecuting() {
     return computeExecutionShare() >= 0.5;
+  }
+
+  /** Takes the size of a batch that one of the host's copies has executed. */
+  public void recordBatch(int requestCount) {
+    if (requestCount > 0) {
+      averageBatchRequests += BATCH_SAMPLE_WEIGHT * (requestCount - averageBatchRequests);
+    }
+  }
+
+  /** Returns whether the number of batches, and not of requests, causes most of the host's work. */
+  public boolean hasSmallBatches() {
+    return averageBatchRequests < SMALL_BATCH_REQUESTS;
   }
 
   private double computeExecutionShare() {

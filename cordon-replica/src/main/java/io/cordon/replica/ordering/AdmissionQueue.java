@@ -197,11 +197,17 @@ public final class AdmissionQueue {
         : Target.BUSY;
   }
 
+  /**
+   * While the host's batches are small, a smaller window would only shrink the cheapest ones, those
+   * of its hottest objects. An overload of requests enlarges the batches or delays execution.
+   */
   private boolean isBusy() {
     if (context.load.isBusy()) {
       lastBusyMs = context.getNowMs();
     }
-    return context.getNowMs() - Math.max(lastBusyMs, lastBacklogMs) < BUSY_HOLD_MS;
+    return context.load.hasSmallBatches()
+        ? context.getNowMs() - lastLongBacklogMs < BUSY_HOLD_MS
+        : context.getNowMs() - Math.max(lastBusyMs, lastBacklogMs) < BUSY_HOLD_MS;
   }
 
   private void sendRefusal(ClientCall call, Rejection rejection) {

@@ -124,6 +124,7 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
+    context.load.recordBatch(executed.results().size());
     admission.recordExecuted(
         pendingBatches.containsKey(entry.getBatchDigest()) ? 0 : executed.results().size());
     lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
