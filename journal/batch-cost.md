@@ -45,12 +45,31 @@ Members now sample on every tick, and a due vote ends the idleness. The two were
 ### Versions of hot copies
 
 With 7 domains an object gets 3,000 requests/s, so a version was always due, and each wrote the pages of the stored results and nearly all groups again.
-A longer interval costs a restart up to 3.5 s more of the copy's load to replay. The reference deployment's ordinary copies write every 10 s, and are not affected.
+With the longer interval and the other changes, the peak at 7567c3e3 was 50,300, 56,200 and 67,900 requests/s, against 55,900, 58,400 and 72,900 for 0.3.0 in alternating runs.
+Its median had been 72% of that release's, and is now 96%. The collector takes 1.4 to 2.2 cores against 0.8 to 1.6, and a manager's resident memory rose from 3.3 to 4.2 GiB.
+A longer interval also costs a restart up to 3.5 s more of the copy's load to replay. The reference deployment's ordinary copies write every 10 s, and are not affected.
 
 ### Reads on the reference hosts
 
 In `PageStoreTrial`, with all files cached, `pread` is 13% of execution. On the real hosts it was 46%, or about 13 µs a read. A host there has 4 GiB, a manager of 0.9 GB and 2.6 GB of page files, which
 would just fit. But it had read 2.1 GB of state files through the same cache. They are now evicted chunk by chunk.
+
+That explained less than I expected. In the next trial, at 8f1c79c9 and on other machines, `pread` in lookups took 4.3% of the core against 6.2%, and execution 13.0% against 15.4%.
+Ticks took 0.7% against 1.7%. The rest of the event loop and the syncs took more there, so the sum of the Java threads stayed at 30%. A read still costs more than twice the trial's, for a reason that I have not found.
+
+### The remaining failures were refusals
+
+With 40 domains, nearly all failed requests were those of the two to five hottest objects, refused as `OVERLOADED` while every object had a latency of about 1 s. Slow rounds make the onset look like a surge, and
+the overload window's target is then below the latency without any backlog, so the window cannot grow. Those objects have the largest batches, so refusing them saves the least.
+A host whose batches average fewer than 4 requests now keeps its idle window, unless it executes 400 ms late. The reference hosts have about 10, and are not affected.
+
+| three alternating runs | 5975ddcd | with that rule, 7567c3e3 |
+|---|---|---|
+| Failed requests of 60,000 | 19; 0; 0 | 0; 0; 0 |
+| p99, ms | 2,845; 1,693; 1,898 | 1,541; 1,838; 1,312 |
+| Highest latency, ms | timed out; 3,897; 3,528 | 1,965; 2,602; 1,638 |
+
+Both columns include 66797a25, with which a half-idle member accepts repeats. That probably removed most of the failures. Commits 34cfba67, 5975ddcd and 7567c3e3 were rebased afterwards.
 
 ## Not adopted
 
