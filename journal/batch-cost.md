@@ -8,7 +8,7 @@ Three measurements had become worse since 0.3.0. Forty domains with 300 groups o
 ## Profiles
 
 The guess for 40 domains was the page store: a commit and its syncs for each of 150 copies. **That was wrong.** A copy with one request a batch writes a version every 40 s,
-and the disk threads had 0.5% of the samples. These shares are from async-profiler on four of the 40 managers, at 34cfba67, which already skipped idle ticks.
+and the disk threads had 0.5% of the samples. These shares are from async-profiler on four of the 40 managers, at 21aba8a1, which already skipped idle ticks.
 
 | part | % of a manager's CPU time |
 |---|---|
@@ -45,7 +45,7 @@ Members now sample on every tick, and a due vote ends the idleness. The two were
 ### Versions of hot copies
 
 With 7 domains an object gets 3,000 requests/s, so a version was always due, and each wrote the pages of the stored results and nearly all groups again.
-With the longer interval and the other changes, the peak at 7567c3e3 was 50,300, 56,200 and 67,900 requests/s, against 55,900, 58,400 and 72,900 for 0.3.0 in alternating runs.
+With the longer interval and the other changes, the peak at da4ccf87 was 50,300, 56,200 and 67,900 requests/s, against 55,900, 58,400 and 72,900 for 0.3.0 in alternating runs.
 Its median had been 72% of that release's, and is now 96%. The collector takes 1.4 to 2.2 cores against 0.8 to 1.6, and a manager's resident memory rose from 3.3 to 4.2 GiB.
 A longer interval also costs a restart up to 3.5 s more of the copy's load to replay. The reference deployment's ordinary copies write every 10 s, and are not affected.
 
@@ -63,13 +63,13 @@ With 40 domains, nearly all failed requests were those of the two to five hottes
 the overload window's target is then below the latency without any backlog, so the window cannot grow. Those objects have the largest batches, so refusing them saves the least.
 A host whose batches average fewer than 4 requests now keeps its idle window, unless it executes 400 ms late. The reference hosts have about 10, and are not affected.
 
-| three alternating runs | 5975ddcd | with that rule, 7567c3e3 |
+| three alternating runs | 67adcc44 | with that rule, da4ccf87 |
 |---|---|---|
 | Failed requests of 60,000 | 19; 0; 0 | 0; 0; 0 |
 | p99, ms | 2,845; 1,693; 1,898 | 1,541; 1,838; 1,312 |
 | Highest latency, ms | timed out; 3,897; 3,528 | 1,965; 2,602; 1,638 |
 
-Both columns include 66797a25, with which a half-idle member accepts repeats. That probably removed most of the failures. Commits 34cfba67, 5975ddcd and 7567c3e3 were rebased afterwards.
+Both columns include 66797a25, with which a half-idle member accepts repeats. That probably removed most of the failures. Except for 8f1c79c9, this entry measured the named commits before their last rebase.
 
 ## Not adopted
 
