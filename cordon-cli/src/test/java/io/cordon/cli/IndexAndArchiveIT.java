@@ -16,6 +16,7 @@ import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.Json;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.manager.StateFile;
+import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Request;
@@ -27,6 +28,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +92,7 @@ class IndexAndArchiveIT {
           0,
           "archive GENESIS --output @plain --since "
               + Instant.ofEpochMilli(receipts.get(receipts.size() / 2).getResult().getLogTimeMs()));
+      assertChangeOfExpiredRowIsApplied();
       cluster.close();
       assertConsumersWaitForTheirTimeout();
     }
@@ -151,6 +154,45 @@ class IndexAndArchiveIT {
                 Outcome.Certified::getResult,
                 Comparator.comparing(Result::getHeight).thenComparing(Result::getIndex)))
         .toList();
+  }
+
+  /**
+   * Its object is from before the change, and the backup's newest snapshot from after the expiry.
+   */
+  private void assertChangeOfExpiredRowIsApplied() throws IOException {
+    Path key = cluster.root.resolve("clients/client-0001.key");
+    cluster
+        .sendRequest(
+            key,
+            """
+            {"op":"register","prescription_id":"expired","patient_id":"expired","drug_code":"D",\
+            "quantity_per_fill":1,"fills":1,"min_refill_interval_ms":0,"valid_for_ms":1}\
+            """)
+        .assertExitCode(0);
+    runCommand(0, "backup GENESIS --output @mixed");
+    assertThat(
+            cluster
+                .sendRequest(key, "{\"op\":\"cancel\",\"prescription_id\":\"expired\"}")
+                .output())
+        .contains("CANCELLED");
+    cluster.applyChange("set_service: {name: prescriptions, settings: {record_retention_ms: 0}}");
+    int otherObject =
+        (new PrescriptionRequest.Cancel("expired").encode().getObjectIndex(OBJECT_COUNT) + 1)
+            % OBJECT_COUNT;
+    runCommand(0, "backup GENESIS --output @newer --object " + otherObject);
+    try (Stream<Path> files = Files.list(directory.resolve("newer"))) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file,
+            directory.resolve("mixed").resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    assertThat(runCommand(0, "index GENESIS --backup @mixed --database @mixed.db").output())
+        .contains(": 1 change");
+    assertThat(runCommand(0, "search --database @mixed.db --patient expired").output())
+        .startsWith("Prescriptions: 0.");
   }
 
   /** Each command starts with another call to the cluster. */
