@@ -48,7 +48,7 @@ All ran on three cores of a machine whose load average was 45 to 65, so only the
 | A consumer at the reference load | One simulated copyset, as in `RequestCostTest`, with one read a second of each object | Bytes between replicas +0.8%, their frames -1.2%, votes -1.2%, the log's bytes -0.2% |
 | A consumer on 4 hosts | 8 objects, 3,000 requests/s, six alternations | 713 µs of the managers' CPU a request with it, and 720 without. Median latency 176 ms in both. Lag 0.5 s, at most 1.0 s. |
 | A consumer at saturation | 1 host, 4 objects, 12,000 requests/s, 24 alternations of 2 s, in which it does twice its work | Throughput -4% ± 4% without a cursor file |
-| Many objects on few hosts | 4 saturated hosts, 300 objects, 1,500 requests/s | The reads were a sixth of all requests, and the median latency rose from 0.6 to 1.1 s. The polling now slows with the latency; that gain is unmeasured. |
+| Many objects on few hosts | 4 saturated hosts, 300 objects, 1,500 requests/s | The reads were a sixth of all requests, and the median latency rose from 0.6 to 1.1 s. The polling then slowed with the latency, which [was a mistake](#the-lag-with-300-objects). |
 | Catching up | 750,000 changes as JSON, start included | 5.8 s, or 130,000 a second, which is ten times the reference load's changes. The host spent 2 µs on each. |
 | Disk | | 79 to 160 bytes a change |
 
@@ -68,6 +68,35 @@ Without a consumer, the one run that was disturbed as much failed 146,289, and t
 On hosts, with stored states and four approvals a batch, recording was 4.7% of a profile of execution, a third of it encoding and hashing the block. Three alternations on busy cores gave
 38.6, 31.4 and 35.7 µs a request with it, and 34.3, 32.7 and 31.4 µs without. A reference host executes about 1,000 requests a second, so that is under 0.5% of its core, and was left. The write to the file is not included.
 
+## The lag with 300 objects
+
+The polling interval was four times the last read's latency. It was meant to spare a slow cluster, but one read of 1 s became a lag of 4 s, and a cluster with a median of 500 ms could never meet 2 s.
+Four one-core hosts with 3,000 requests/s reproduced it: the requests' p99 was 0.5 s, and the largest lag in each second 2.1 to 4.6 s.
+
+| change | reason |
+|---|---|
+| A fixed interval | One pending read for each object already limits the load on a slow cluster. `FeedReaderTest` has a lag under 2 s with reads of 0.9 s. |
+| The next head is read during a download | The period was the sum of both latencies, if that exceeded the interval |
+| A slow source loses only that object, and failures are forgotten after 10 s | All objects moved to the host with the oldest failure, which admits 258 queries a second from one address |
+| 64 downloads at a time, not 32 | With 300 a second, 32 allowed a mean latency of 107 ms |
+
+The last three come from reading the code, and none was measured alone. The local run with all four is no comparison: other work overloaded that cluster before the consumer started.
+On 400 hosts, at `8f1c79c9`, 352,146 changes had a lag of 0.81 s at the median, 1.38 s at p99 and 1.72 s at most. In the first 5 s, which include the JVM's start, it was up to 4.1 s.
+The managers used 102 to 103 cores with the consumer, and 98 to 115 afterwards, while balancing moved copies. The median replica host was 38% busy, and 35% in the last 50 s, by when it compiled less; one trial cannot separate the two causes. Serving it was 0.15% of their profiles.
+
+Rejected: a proof of the head under another request's receipt, in place of an ordered read. It would save 1.5% of the requests, and add a second rule for freshness.
+
+Recording was 1.1% and 1.6% of the profiles of two earlier trials. Hosts encoded each block twice, and copied the writes through a growing buffer. Without both, it allocates 2.5 KB a request, not 3.1 KB.
+The gain in time is within the noise: the next trial had 1.3%. Building, encoding and hashing the block is half of the rest.
+
+## Blocks that only endorsers computed
+
+An independent check lost history with f hostile domains. While the learners were down, endorsers completed the receipts and dropped their blocks. The learners returned from a later checkpoint, and the members erased their disks.
+The design had assumed that a correct signer is a holder. Endorsers now store blocks too, and sync them before they report a checkpoint, because no host executes a certified height again.
+Syncing before each endorsement would add a second sync to every such request. A holder asks the endorsers only after 14 s without an answer from the other holders, which are usually just busy.
+
+The same check found that an index dropped the rows that had expired by a backup's newest snapshot, although an object's cursor is at its earlier checkpoint. A change in between stopped the index. It now loads all rows, and deletes them at the next horizon.
+
 ## Fault tests
 
 `bin/feed-trial` with `scenarios/change-feed.jsonl`, 7 domains and 300 requests/s: a forging source, a lost disk, two partitions, a restart of six domains, an excluded liar,
@@ -78,6 +107,9 @@ It now identifies a write by the reversed claim too. That run's consumers were m
 
 A run with `--undo-percent 5`, at `468d2924`, had 702 findings, all from two errors of the check. For 32, it did not know `reinstate`. It now requires that cancellations and reinstatements alternate,
 and that each receipt agrees with the last of them. For 670, it compared the trace's `claim_pharmacy` with the request's `pharmacy` by name. The same recorded run passes the corrected check, and fails if a cancellation or reinstatement is removed.
+
+The same trial at `d5155139`, on a machine with a load average of 90, had no finding in 27,973 changes and 25,058 rows, but failed: with 275 unknown outcomes on one prescription, the check of P1 ran out of its search budget.
+In the feed's order, all 1,417 fill numbers of that prescription agree with a replay. With the two fixes above, on `6121b29f`, the trial passed with 28,061 changes, 25,132 rows and 15 kills.
 
 `ChainDownloadTest` found that the last 63 blocks of a backlog each took a call. A reviewer found that a block over 7 MiB could not be copied to a new holder.
 
