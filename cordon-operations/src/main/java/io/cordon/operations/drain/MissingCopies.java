@@ -3,7 +3,6 @@ package io.cordon.operations.drain;
 import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
@@ -48,29 +47,15 @@ record MissingCopies(
     globalState.getDrainingHostsList().forEach(unavailableHosts::set);
     globalState.getPurgatoryList().forEach(entry -> unavailableHosts.set(entry.getHost()));
     BitSet domains = new BitSet();
-    for (int domain : roster.getActiveDomains()) {
-      List<Integer> hosts =
-          roster.getActiveHosts(domain).stream()
-              .filter(host -> !unavailableHosts.get(host) && canTakeMember(host))
-              .toList();
-      for (int host : hosts) {
-        // As in HostSelector, the first standby is eligible only alone.
-        if ((hosts.size() == 1 || host != roster.getStandbys(domain).getFirst())
-            && !Placement.isDedicatedStandby(roster, host)
-            && loads[host] + 1 < roster.getHost(host).getCapacity()) {
-          domains.set(domain);
-        }
+    for (int host = 0; host < loads.length; host++) {
+      if (roster.isActiveHost(host)
+          && !unavailableHosts.get(host)
+          && !Placement.isDedicatedStandby(roster, host)
+          && loads[host] + 1 < roster.getHost(host).getCapacity()) {
+        domains.set(roster.getDomainOf(host));
       }
     }
     return domains;
-  }
-
-  /** A member can evict a learner. */
-  private boolean canTakeMember(int host) {
-    return views.stream()
-            .filter(view -> Views.findByHost(view.getMembersList(), host) != null)
-            .count()
-        < roster.getHost(host).getCapacity();
   }
 
   private List<Integer> listHolderHosts(View view) {

@@ -32,28 +32,6 @@ class MissingCopiesTest {
     assertThat(listBlockers(/* capacity= */ 2)).isEmpty();
   }
 
-  /** Host 14 can still take a member, so the log does not use the empty first standby, host 12. */
-  @Test
-  void aDrainDoesNotWaitForALearnerOnAFirstStandbyThatTheLogAvoids() {
-    TestCluster cluster =
-        TestCluster.newBuilder().setDomains(5, 3).setObjects(2, 4).setCapacity(2).build();
-    Roster roster = new Roster(cluster.getGenesis().getMembership());
-    View.Builder view = View.newBuilder().setReplicaCount(4);
-    List.of(0, 3, 6, 9).forEach(host -> view.addMembersBuilder().setHost(host));
-    List<View> views = List.of(view.build(), view.setObject(1).build());
-    globalState.clearDrainingHosts().addDrainingHosts(13).addLearnersBuilder().addCompleteHosts(14);
-
-    assertThat(
-            new MissingCopies(Limits.DEFAULT_PARAMETERS, roster, globalState.build(), views)
-                .listBlockers())
-        .isEmpty();
-    globalState.addDownHosts(14);
-    assertThat(
-            new MissingCopies(Limits.DEFAULT_PARAMETERS, roster, globalState.build(), views)
-                .listBlockers())
-        .hasSize(1);
-  }
-
   private List<String> listBlockers(int capacity) {
     TestCluster cluster =
         TestCluster.newBuilder().setDomains(5, 2).setObjects(1, 4).setCapacity(capacity).build();
