@@ -129,6 +129,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Review of changed tests and of batch abandonment](changed-tests.md)
 - [Review of the tests that changed since 0.3.0](changed-tests-review.md)
 - [Model review of the design and the manual](design-review.md)
+- [Model review of the architecture page, unused code and the documented commands](manual-review.md)
 - [Independent checks of 0.4.0](independent-checks.md)
 - [Checks that were loosened before 0.3.0](loosened-checks.md)
 - [Model check of the promises, from outside](promise-check.md)
