@@ -101,6 +101,34 @@ The cache now holds that id for one operator sequence, since only an operator ch
 
 The guess that the genesis file was the bottleneck was wrong: Netty's initialization, on another thread, takes as long. Archive relocation, huge pages, Netty's allocator and its leak detection changed nothing beyond the noise.
 
-**The target is missed on 400 machines under load:** `request` took 1.3 to 1.7 s, and `status` 1.9 to 2.7 s. A cold JVM spends 2 ms on a handshake, and `status` makes 400. The time of `request` there was not analysed.
+**The target was still missed on 400 machines under load:** `request` took 1.3 to 1.7 s, and `status` 1.9 to 2.7 s. A cold JVM spends 2 ms on a handshake, and `status` makes 400. The time of `request` there was not analysed.
 
 `init` with 9,000 clients took 29.5 s for two syncs a key, one after another. With 32 threads it took 3.7 s, in another run on the same busy disk.
+
+## What grew with the cluster
+
+A stub answered for 400 hosts with a real certified state of 60 kB, and gave a receipt after 300 ms. A profile and a log of class initializations showed:
+
+| command | cause | change |
+|---|---|---|
+| `request` | It fetched the state from f + 1 domains, parsed 14 copies, and waited up to 200 ms for the slowest. The tracker then fetched it again. | It waits for the tracker's state, against which the receipt is verified in any case. With a service jar it still asks f + 1 domains, because the newest state selects the codec. |
+| `request` | The receipt's audit dialed the other members after the result, and its end was noticed after 20, 60, 140 or 300 ms | The members are dialed with the request, and the last confirmation ends the wait |
+| Both | Deriving 800 session keys took 14 ms before the first dial | A worker derives them |
+| `status` | The 400 handshakes began after the state query | They overlap it. The hosts are still asked afterwards, so that no report is older than the state. |
+| `status` | Counting replicas by host visited every object for every host, 52 ms; the event loops closed in turn | One pass; they close together |
+
+The changes were measured only together. The builds ran alternately; times are seconds.
+
+| | `request` before | after | `status` before | after |
+|---|---|---|---|---|
+| The stub, four busy cores; medians of 7 | 1.26 | 1.11 | 1.46 | 1.42 |
+| 400 machines at 20,000 requests/s, from eight cores | 0.60, 0.73, 1.03 | 0.59, 0.61, 0.70 | 0.71, 0.72, 1.19 | 0.54, 0.78, 0.85 |
+
+Of nine runs of each on those machines, seven of `request` and five of `status` took under 0.7 s. The medians were 0.61 and 0.64 s.
+**Most of the gain over the earlier 1.3 to 2.7 s is not from these changes:** the earlier build also ran twice as fast this time. The earlier machines had lost up to half of their processor time, at up to twice the load.
+
+In two logged runs of `request`, the JVM had its client after 0.2 s, its state after 0.25 to 0.28 s, and its receipt after 0.57 s. One then waited 0.16 s for the audit.
+`status` spent 0.33 to 0.35 s on the handshakes and queries.
+
+Two guesses were wrong. The genesis file and its 9,000 keys take 30 ms, beside the critical path. Opening all 90 jars takes 30 ms of processor time, so a shorter class path was not pursued.
+The rest is spread over picocli, Netty and the compiler. Only a resident process would remove it, and the gateway is one.

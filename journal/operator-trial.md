@@ -96,3 +96,29 @@ used the class archive and served in its sandbox. After SIGKILL it restarted and
   With one processor the playbook passed, in one run. Stale translations in the emulator would explain both, but that was not proven.
 - `change prepare` could not load a service jar within its 20 s under emulation, so a jar's child JVM has not run in the unit's sandbox.
 - Neither Debian nor the available conda-forge packages had Grafana.
+
+## The last trials
+
+The release archive ran outside the checkout. Each trial's processes shared four cores of a machine whose load average was 34 to 80.
+
+| trial | commit | result |
+|---|---|---|
+| `bin/ansible-trial` | e7dca462 | Passed in 850 s: 0 of 27,000 requests failed, with a p99 of 411 ms |
+| `bin/command-trial` | 33d72248 | Passed: 0 of 8,620 |
+| Traces and the dashboard | 33d72248 | 0 of 5,704, while the collector hung for 25 s and a manager was killed |
+| The reproductions of the operators' bugs of 0.3.0, except the demo's ports | 33d72248 | None shows its bug |
+| `bin/operator-trial` | Just after 94caca10 | **Failed:** a drain did not end, and 761 of 15,000 requests failed |
+| The same | 33d72248 | **Failed:** 340 of 15,000. The load also ended before the last six restarts, so the history was not checked. |
+
+**The drain.** One host of a domain was draining, one had room for a member alone, and the first standby was empty. The planner dropped the first standby because the second host was eligible,
+and then dropped that host because it had no room for a learner. It now falls back to the first standby. Only `HostSelectionTest` shows this fix: the second trial's `drain` also had an exception for that case, which was then [reverted](manual-review.md).
+
+**The failed requests** all followed `set_service`, which replaced the built-in service with a jar. Every host started its service process at the activating height.
+That took 0.75 s, loading the jar 0.5 s more, and both 1.7 s of the child's processor time. The hosts now start the process when operators ask for their jars, which runs none of a jar's code.
+The longest outage fell from 13.2 to 9.2 s, in one run each. Loading and compiling the jar remain. Doing that earlier would run the code of a jar that nobody has signed.
+
+**Traces.** A receiver decoded the export with OpenTelemetry's Python schemas; no real collector ran. All 173 sampled requests arrived, with their stages and without request data.
+A failed export printed a stack trace in the JDK's format, and is now one JSON line.
+
+**The dashboard.** Prometheus ran the example configuration, and every query had a series. They showed 53.8 requests/s and a median of 149 ms, where the callers measured 53.2 and 136, and then the killed host.
+No alert was pending 25 s after the kill, because Prometheus evaluates rules once a minute. The example now sets 5 s.
