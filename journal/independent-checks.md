@@ -172,6 +172,42 @@ Two could not set up their fault, a spare and a reused copy, and the cause was n
 
 Wrong guess: the first test versions of find 13 passed. Their hostile members still served transfers, and the test failed once they served none.
 
+## The last changes, and the final build
+
+A fourth model, which wrote no product code, repeated the check. Its verdicts are model-labelled. It checked the promises of the first table, and those of the feed and the SQLite index.
+Two were until now checked by `cordon audit` alone. It also checked them on certified states that it sampled every 3 s: no member joins from purgatory, and no vacancy lasts 30 s.
+
+**The checker can fail.** In a valid record of 469,253 attempts it detected all 14 planted errors, and reported nothing without one:
+
+| promise | planted errors |
+|---|---|
+| P1 | A wrong result, a lost write, a stale read, a reversed real-time order, a backup that lacks writes |
+| Outcomes | An execution of a refused request, one after the deadline, a second one of a retry |
+| P2, P4 | A join from purgatory, two signers in one domain, a vacancy of 35 s |
+| The feed | A dropped, a repeated and an altered change |
+
+The earlier checks' planted "lost write" had become a malformed result with service revision 2, which any model rejects. It is now a reversal that does not find the confirmed claim.
+
+| | find | state |
+|---|---|---|
+| 17 | **No rule kept a change on a correct host.** Five learners crashed for 6 s, and endorsers completed the receipts. The four members, in f domains, then erased their disks. Every write read back, but no host had its block, so the feed could never continue. | Fixed by f2b5254d: endorsers store their blocks. The three schedules that had failed pass. |
+| 18 | An index dropped a backup's rows by the time of its newest snapshot, and then stopped at an earlier change of one. It was found by reading. | Fixed, with a test |
+| 19 | Neither a drain nor a removal waits for the copy of the change history. It was only read. | A documented limit |
+| 20 | 66797a25 waited five minutes for a founding member's first report. One member that sent none stopped its object from 263 s on, for 42 s, because no checkpoint became final. | Fixed by 677aba9a |
+
+Find 16 is fixed, apart from what a restart of the earlier release could also change. Review of [that fix](bugs/replay-after-upgrade.md) and of its two changed tests: agreed. The remainder is a known issue.
+
+| simulated schedule of the third check, with 8 to 17 domains | builds | seeds | failed |
+|---|---|---|---|
+| With read errors | cea194af, 9668e3a4, ab7a6a64 | 183 | 0 |
+| Mostly outages of the correct holders, while hostile hosts give their peers no block of changes | 33d72248 | 57 | 0 |
+
+The first row's seeds missed find 17 in two builds that had it. It took a group without a correct member, and an outage that lets learners expire but ends before they can copy the history.
+
+The model read the code of every commit from e0b1efa3 to 094eea34, except in 812f3352, where it skipped the renamed words. One of those was a field of `epochs.json`, so that files of 0.3.0 no longer opened. `bin/upgrade-trial` found that.
+
+Wrong guesses: the log's new index loses its order of writes after a full disk, and counting checkpoint reports in one pass can certify another root.
+
 ## Separate machines
 
 **The question, written before the run:** do the promises hold when each host has its own kernel, disk, clock and network link? Processes on one machine share a clock, restart
