@@ -123,9 +123,11 @@ The changes were measured only together. The builds ran alternately; times are s
 |---|---|---|---|---|
 | The stub, four busy cores; medians of 7 | 1.26 | 1.11 | 1.46 | 1.42 |
 | 400 machines at 20,000 requests/s, from eight cores | 0.60, 0.73, 1.03 | 0.59, 0.61, 0.70 | 0.71, 0.72, 1.19 | 0.54, 0.78, 0.85 |
+| A second trial there, with 33d72248 | 0.86, 0.86, 1.02 | 0.67, 0.74, 0.74 | 0.86, 0.91, 1.01 | 0.77, 0.77, 0.78 |
 
-Of nine runs of each on those machines, seven of `request` and five of `status` took under 0.7 s. The medians were 0.61 and 0.64 s.
-**Most of the gain over the earlier 1.3 to 2.7 s is not from these changes:** the earlier build also ran twice as fast this time. The earlier machines had lost up to half of their processor time, at up to twice the load.
+Each trial had nine runs of the new build. Their medians were 0.61 and 0.68 s for `request`, and 0.64 and 0.77 s for `status`.
+Of the 18 runs, 12 of `request` and 9 of `status` met the target of 0.7 s.
+**Most of the gain over the earlier 1.3 to 2.7 s is not from these changes:** the earlier build also ran about twice as fast in these trials. The earlier machines had lost up to half of their processor time, at up to twice the load.
 
 In two logged runs of `request`, the JVM had its client after 0.2 s, its state after 0.25 to 0.28 s, and its receipt after 0.57 s. One then waited 0.16 s for the audit.
 `status` spent 0.33 to 0.35 s on the handshakes and queries.
