@@ -167,7 +167,7 @@ The index's first check expected the fill number of a reversed claim, which the 
 | 15 | While its group lacked a quorum, a candidate whose reads failed kept about three states a second. Find 12 had the same trigger. | Fixed |
 | 16 | With constant identity hashes, a jar's request of 0.3.0 can replay as a rejection. It was found by reading, and another model reproduced it. | [Fixed](bugs/replay-after-upgrade.md) |
 
-Only 12 of the scripts for the bugs of 0.2.0 ran to a verdict or a timeout. Five passed, two of them in a second run after a timeout. Five more exceeded the tester's 200 s on saturated cores.
+Only 12 of the scripts for the bugs of 0.2.0 ran to a verdict or a timeout. Five passed, two of them in a second run after a timeout. Five more exceeded the timeout of 200 s on saturated cores.
 Two could not set up their fault, a spare and a reused copy, and the cause was not investigated. Data of 0.1.0 and 0.2.0, PostgreSQL and the content of an archive's restore were not checked.
 
 Wrong guess: the first test versions of find 13 passed. Their hostile members still served transfers, and the test failed once they served none.
