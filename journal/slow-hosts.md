@@ -65,6 +65,52 @@ A cluster of 960 hosts was not available, so that size has still not run.
 **Question.** On 400 hosts: does the main job fail no request with 100 million prescriptions? What do 28 copies, which need no proofs, gain under `silent`, and cost without it?
 Does the change feed keep up with the reference deployment, and how long do operator commands take there?
 
+The build was 8f1c79c9, with 4 to 5% steal. Only the last three trials read the data back, and no trial had a violation.
+
+| trial | failed requests | other figures |
+|---|---|---|
+| No fault, 140 s, with a consumer and operator commands | None of 2.8 million | Median 252 ms, p99 424 ms; replica hosts 37% busy |
+| `loss-and-lie`, 100 million | None of 1.1 million | Loss 3.95 s, lie 0.23 s; median 283 ms before the faults |
+| `silent`, 28 copies | 22,442 of 739,862 | None after 17.1 s. Median 318 ms before it, and 670 during it. |
+| `silent`, 20 copies | 133,682 of 739,399 | Until the end. Median 271 and 1,856 ms. |
+| Ramp to 64,000 requests/s in 95 s | 47,917 of 2.9 million | The first at 56,000. The p99 was near 500 ms up to 40,000. |
+| `withhold-replies` | 82,288 of 739,758 | Last replacement after 53.6 s; three sanctions of correct hosts' replicas |
+| `recovery` | None of 1.1 million | I left the load at 90 s, so it had just ended when six domains lied. That trial says nothing about mass replacement under load. |
+| `loss-and-lie`, 8 copies | 2,218 of 1.1 million | All after the lie; replica hosts 68% busy before the faults |
+
+**Twenty-eight copies failed a sixth as many requests under `silent`,** and the median replica host was no busier. Part of that is placement: 30 objects had three hostile members, against 86.
+The default stays at 20, because 28 copies need 40% more disk, let a domain read 70% of the objects, and have not run with 100 million prescriptions or above 20,000 requests/s.
+
+## Final trials
+
+**Question.** Do the main job and the attacks meet their targets at the round's last product change? The machines were those of the second run.
+
+The build was 094eea34. No trial had a violation, and all but the two without faults read every write back. [Performance](../docs/performance.md#400-machines) has the main figures. In order:
+
+| trial | failed requests | other figures |
+|---|---|---|
+| `loss-and-lie`, 100 million | 2 of 1,099,444 | Both of one object, 15 to 20 s after the loss. Most copysets then had hosts that were never idle. |
+| No fault, with a consumer | None of 2.2 million | 23 changes lagged by over 2 s. The median was 284 ms with the consumer and 261 without, but the balancer's moves fell in the same seconds. |
+| `flood` | 14,090 | The liar in 0.07 s. One correct host lost 22 replicas, and 19 objects then had a fourth hostile member. |
+| `pauses` | 15 of 1.2 million | |
+| `flood` | 23,356 | The liar in 0.10 s. The same host lost three replicas. |
+| `silent` | 165,323 | |
+| `flood` | 12,853 | The liar in 0.19 s. No sanction. |
+| `mixed` | 359,538 | Six domains excluded |
+| `loss-and-lie` at 40,000 requests/s | 24,248 of 2.2 million | Loss 4.02 s, lie 0.60 s |
+| `loss-and-lie`, 10 million | None of 1,100,162 | **The main job runs at this commit.** |
+| `recovery`, with load throughout | 969 of 1.5 million | All in objects with two lying members |
+| No fault, with a consumer in two periods after the balancer's moves | None of 3.6 million | No change over 2 s; median 248 ms with the consumer and 251 without |
+
+I added the last three after I had seen the first two results. The trial with 10 million does not replace the one with 100 million, which missed by two requests.
+In the three floods, 195 to 276 replicas of the flooding domains were also displaced, the last of them 48 to 54 s after the flood's start.
+
+## Open
+
+- Under `mixed`, the log ran 3.4 rounds a second, and validators were 72% busy. I did not profile it.
+- The hottest copysets saturate while they need proofs. A lagging correct holder then counts as slow, which adds endorsers and load.
+- Members are about 20 points busier than the learners of their copyset, because only they propose.
+
 ## Not built
 
 | option | reason |
