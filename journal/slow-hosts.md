@@ -74,7 +74,7 @@ The build was 8f1c79c9, with 4 to 5% steal. Only the last three trials read the 
 | `silent`, 28 copies | 22,442 of 739,862 | None after 17.1 s. Median 318 ms before it, and 670 during it. |
 | `silent`, 20 copies | 133,682 of 739,399 | Until the end. Median 271 and 1,856 ms. |
 | Ramp to 64,000 requests/s in 95 s | 47,917 of 2.9 million | The first at 56,000. The p99 was near 500 ms up to 40,000. |
-| `withhold-replies` | 82,288 of 739,758 | Last replacement after 53.6 s; three sanctions of correct hosts' replicas |
+| `withhold-replies` | 82,288 of 739,758 | Last replacement after 53.6 s; one correct host lost three replicas |
 | `recovery` | None of 1.1 million | I left the load at 90 s, so it had just ended when six domains lied. That trial says nothing about mass replacement under load. |
 | `loss-and-lie`, 8 copies | 2,218 of 1.1 million | All after the lie; replica hosts 68% busy before the faults |
 
@@ -90,7 +90,7 @@ The build was 094eea34. No trial had a violation, and all but the two without fa
 | trial | failed requests | other figures |
 |---|---|---|
 | `loss-and-lie`, 100 million | 2 of 1,099,444 | Both of one object, 15 to 20 s after the loss. Most copysets then had hosts that were never idle. |
-| No fault, with a consumer | None of 2.2 million | 23 changes lagged by over 2 s. The median was 284 ms with the consumer and 261 without, but the balancer's moves fell in the same seconds. |
+| No fault, with a consumer | None of 2.2 million | 23 changes lagged by over 2 s. The median was 284 ms with the consumer and 261 without, but the balancer probably moved copies in those seconds, as it had in the second run. |
 | `flood` | 14,090 | The liar in 0.07 s. One correct host lost 22 replicas, and 19 objects then had a fourth hostile member. |
 | `pauses` | 15 of 1.2 million | |
 | `flood` | 23,356 | The liar in 0.10 s. The same host lost three replicas. |
@@ -100,7 +100,7 @@ The build was 094eea34. No trial had a violation, and all but the two without fa
 | `loss-and-lie` at 40,000 requests/s | 24,248 of 2.2 million | Loss 4.02 s, lie 0.60 s |
 | `loss-and-lie`, 10 million | None of 1,100,162 | **The main job runs at this commit.** |
 | `recovery`, with load throughout | 969 of 1.5 million | All in objects with two lying members |
-| No fault, with a consumer in two periods after the balancer's moves | None of 3.6 million | No change over 2 s; median 248 ms with the consumer and 251 without |
+| No fault, with a consumer in two later periods | None of 3.6 million | No change over 2 s; median 248 ms with the consumer and 251 without |
 
 I added the last three after I had seen the first two results. The trial with 10 million does not replace the one with 100 million, which missed by two requests.
 In the three floods, 195 to 276 replicas of the flooding domains were also displaced, the last of them 48 to 54 s after the flood's start.
