@@ -121,7 +121,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Faults and measurements in the scenario runner](scenario-runner.md)
 - [Fuzzing, bounded decoding and the second verifier](fuzzing.md)
 - [Honest faults on real processes](honest-faults.md)
-- [Seeds, honest faults and the attack matrix on the probe design](seeds-and-matrix.md)
+- [Seeds, honest faults and the attack matrix, with the final checks of 0.4.0](seeds-and-matrix.md)
 - [Do the regression tests fail without their fixes?](regression-tests.md)
 
 ## Reviews

@@ -106,3 +106,92 @@ In 10 domains with 70 ms rounds, 27 of 28 behaviors passed at f93d303e. `mixed` 
 In the simulator, 24 of 25 behaviors passed with groups of 7 (`feign-gap` failed), and 22 of 22 with groups of 20. One real read-back failed, under `feign-gap`.
 
 The next matrix should give each manager a machine of its own and a warm-up of 30 s.
+
+## Final checks of 0.4.0
+
+Each check ran once at 094eea34, on 29 cores of one machine, several at a time on disjoint cores. No product code changed afterwards.
+
+### Seeds
+
+9,998 of seeds 1 to 10,000 passed, in 28 minutes beside CI, at about 3.4 s of processor time each. On five earlier commits of the same day, 5,275 runs had passed.
+`FailedSeedTest` keeps both failures as expected failures.
+
+| seed | failure | cause |
+|---|---|---|
+| 9857 | `PROGRESS` | All clocks were 72 minutes behind at a new cluster's start, and nearly right for 215 ms before its first commit. The validators' `LogClock` kept the first time, but the followers' took the second. A clock steps back only if the median is behind its *first* proposal, which it was not. Followers then gave each state an age of 72 minutes. They were the majority of the clients' reports, so every request was refused as stale, and log time was not unconfirmed. |
+| 1943 | `CAUGHT_UP_BEFORE_VOTE` | The checker is wrong. A restarted member cast four votes at executed height 178. It reopened its copy 43 ms later to [replay a dropped state](bugs/replay-state-versions.md), and then the buffered votes left. `VoteChecker` read height 64 at that time. An instrumented replay with the same fingerprint showed this. The checker was not changed. |
+
+The first guess for 1943, a vote on demand during a catch-up, was wrong.
+
+### Earlier releases
+
+| trial | result |
+|---|---|
+| `bin/upgrade-trial` from 0.3.0 | Passed; an outage of 20.5 s for 7 managers on four cores |
+| From 0.2.0 | Passed; 24.5 s |
+| From 0.3.0, in a cluster that 0.2.0 created | Passed; 19.6 s |
+| `bin/restore-trial` from 0.1.0 | Passed |
+
+### The scripts that first showed the bugs of 0.2.0
+
+These scripts are outside the repository. 103 cases ran against the release archive, on three to six cores each. Most had C1 only and no warm-up; the two that need C2 had it.
+102 passed. The model of the prescription service reported 2,958 of 21,838 results, because it lacked `fill_released` and `next_fill_at_ms`. With those two rules, the same recorded history has no violation.
+
+Seven other files were ported first: `copy_count` and learners for spares, a renamed getter, and a download that now resumes, so that its script could not interrupt it repeatedly.
+Three cases no longer apply, because the step limit rejects the allocation with which they exhausted one host's heap:
+
+| bug | test that remains |
+|---|---|
+| [Recovery after a shrink](bugs/recovery-after-shrink.md) | `ServiceFaultTest.aReceiptIsKeptAfterTheGroupHasDroppedItsSigners` |
+| [A reused copy](bugs/faulted-copy-reused.md) | `RetirementTest.aCandidateReplacesACopyThatFaultsBelowTheCertifiedCheckpoint` |
+| [Unexecuted batches](bugs/unexecuted-batches-in-heap.md) | `CompactionTest.copyThatCannotExecuteKeepsABoundedPartOfItsBatchesInMemory` |
+
+A rehearsal ran five scripts at once on three cores. Most timed out in their set-up, and each took three to five times as long as alone.
+
+### Honest faults with learners
+
+The small scenarios had seven cores each, four at a time, and those with 120 managers 29 cores. Many scenarios expect failed requests. Time ran out before `six-domains`, `pauses`, `thirteen-domains`, `partition`, `pinned-domain`, `pinned-domain-interrupted`, `six-domains-interrupted` and `pauses-300-objects`, the soaks, and the attacks on 300 objects at 2,000 requests/s.
+
+As a control, 0.3.0 ran `overload-half-burst` once, on nine cores beside two attacks. It failed too, but narrowly: 17,544 receipts in the burst at a median of 2.8 s, one second without a receipt, and 143 ms to a failure.
+So the shared core was slower than in earlier runs, but that does not explain 7,404 receipts and 5 s to a failure. This is probably a regression, and its cause was not found.
+
+| scenario | result | certified requests | median, ms | failed conditions |
+|---|---|---|---|---|
+| `failover` | Passed | 25,748 of 25,800 | 152 |  |
+| `domain-disks` | Passed | 7,800 of 7,800 | 404 |  |
+| `host-disks` | Passed | 7,000 of 7,000 | 424 |  |
+| `long-pause` | Passed | 22,500 of 22,500 | 102 |  |
+| `pauses-under-attack` | **Failed** | 8,620 of 9,000 | 866 | requests that failed for overload: 13; failed requests from 19000 to inf ms: 92 of 5138 |
+| `all-disks` | Passed | 4,639 of 7,200 | 1,749 |  |
+| `starvation` | Passed | 8,496 of 29,000 | 5,000 |  |
+| `overload` | **Failed** | 9,992 of 200,866 | 5,000 | burst: 199362 sent, 8563 certified with p50 4165 ms, 105996 refused as overloaded, 1 seconds without a receipt; median from 20000 to 40000 ms: 3927 ms to a receipt, 5043 ms to a failure; failed requests from 43000 to inf ms: 14 of 604 |
+| `overload-four-managers` | Passed | 15,456 of 200,284 | 5,000 |  |
+| `overload-half-burst` | **Failed** | 8,834 of 101,518 | 5,000 | burst: 100018 sent, 7404 certified with p50 4551 ms, 34007 refused as overloaded, 15 seconds without a receipt; median from 20000 to 40000 ms: 3889 ms to a receipt, 5026 ms to a failure; failed requests from 43000 to inf ms: 5 of 599 |
+| `no-quorum` | Passed | 2,972 of 5,500 | 599 |  |
+| `one-survivor` | Passed | 2,277 of 2,500 | 649 |  |
+| `early-release` | Passed | 5,484 of 5,500 | 149 |  |
+| `move-back` | Passed | 5,000 of 5,000 | 101 |  |
+| `all-disks-empty` | Passed | 475 of 3,000 | 5,000 |  |
+| `all-disks-damaged` | Passed | 483 of 3,000 | 5,000 |  |
+
+### The attack matrix with learners
+
+The defaults: 10 domains, 3 of them hostile, and 12 groups of 7. Captured groups had four members. Three runs at a time had nine cores each. The matrix with 40 domains did not run.
+
+| behavior | result | failed requests of 2,500 | median, ms | p99, ms | longest outage, ms | excluded domains | hosts in purgatory |
+|---|---|---|---|---|---|---|---|
+| `silent` | Passed | 2 | 173 | 3,998 | 5,000 | 0 | 3 |
+| `slow` | Passed | 0 | 181 | 516 | 677 | 0 | 0 |
+| `wrong-reply` | Passed | 0 | 89 | 679 | 1,116 | 3 | 0 |
+| `equivocate` | Passed | 0 | 88 | 528 | 764 | 3 | 2 |
+| `fork` | Passed | 0 | 103 | 662 | 800 | 3 | 0 |
+| `covert-fork` | Passed | 0 | 96 | 590 | 1,074 | 3 | 0 |
+| `forge-receipt` | Passed | 0 | 129 | 485 | 542 | 0 | 0 |
+| `withhold-replies` | Passed | 1 | 149 | 1,579 | 5,182 | 0 | 3 |
+| `feign-gap` | Passed | 2 | 234 | 3,843 | 4,492 | 0 | 0 |
+| `select-witnesses` | Passed | 0 | 241 | 2,497 | 1,725 | 0 | 0 |
+| `wrong-reply`, captured | Passed | 0 | 93 | 1,753 | 1,885 | 3 | 0 |
+| `equivocate`, captured | Passed | 0 | 91 | 1,194 | 1,329 | 3 | 2 |
+| `fork`, captured | Passed | 0 | 200 | 2,062 | 2,228 | 3 | 0 |
+| `covert-fork`, captured | Passed | 0 | 100 | 875 | 1,144 | 3 | 0 |
+| `forge-receipt`, captured | Passed | 0 | 118 | 917 | 1,060 | 3 | 0 |
