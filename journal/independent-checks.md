@@ -208,8 +208,60 @@ The model read the code of every commit from e0b1efa3 to 094eea34, except in 812
 
 Wrong guesses: the log's new index loses its order of writes after a full disk, and counting checkpoint reports in one pass can certify another root.
 
+### The recorded history of the final build
+
+Both runs had 094eea34, 20 hosts in 16 domains, 60,000 prescriptions, the file systems of the third check, and the same command, seed and limits. The faults were a power loss of all hosts, an old disk, f erased domains,
+full disks on all hosts, damaged pages in f domains, a one-way partition and short pauses. Backups, drains and resizes ran beside them.
+
+| run | cores | receipts | 503 or 504 | result |
+|---|---|---|---|---|
+| 1 | 3, on which CI ran at a higher priority for the first 164 s | 407 | 341 | **Failed.** Three objects still lacked receipts 92 s after the power loss, so no other fault ran and the feed was not read. No result was wrong, and the read-back passed. |
+| 2 | 8, five of them shared with fault scenarios | 3,283 | 107 | No violation. All hosts and objects served 32.5 s after the power loss. The feed's 902 changes, the index and four backups equalled the model. |
+
+The first run's set-up was wrong: it got no receipt even before its first fault, and managers needed over 30 s to start. Another model read that record, and agreed that the second run is as strict. It ran once.
+
 ## Separate machines
 
 **The question, written before the run:** do the promises hold when each host has its own kernel, disk, clock and network link? Processes on one machine share a clock, restart
 on borrowed cores and see no delay. So no run above shows a power loss, an old or empty disk, or a one-way partition across three sites that are 30 ms apart, with default parameters and unsaturated hosts.
 The smallest cluster that answers it has 18 domains (f = 5, so that every object needs learners), one of them with three standbys in each site: 24 one-core hosts and one load machine.
+
+The hosts ran the release archive without the ahead-of-time cache, with 12 objects of 5 to 7 members and 200,000 prescriptions. Three hundred callers used two gateways in a closed loop, with a timeout of 5 s. They were beside the first site, and 30 ms from the others.
+A follower, an index and an archive were killed at random. Operators took backups, drained hosts, resized groups and changed clients throughout.
+Each build ran once, with the same schedule. The machines' processors differed between the runs, and their traffic went through tunnels, so the times do not compare the builds.
+
+| | 80680572 | 094eea34, the final build |
+|---|---|---|
+| Requests/s, and median latency, before the first fault | 1,140; 224 ms | 904; 287 ms |
+| Receipts; of those, verified offline | 457,021; 1,706 | 359,606; 1,394 |
+| 503 or 504 | 5,475 | 6,668 |
+| Reads of a written prescription, with all its claims, that got receipts | 5,665 of 5,665 | 4,770 of 4,770 |
+| Backups, the last after the load, whose exports matched the model | 10 of 10 | 10 of 10 |
+| Changes in the feed and the index | 94,910 | 76,282 |
+| Liars excluded, with records that verify | 3 of 3 | 2 of 3. The third stayed in purgatory, without a replica. |
+| Managers that exited by themselves | 0 | 0 |
+| **Violations** | **0** | **0** |
+
+A site has six domains, one more than f, so the log stalls without it. Each cell has the longest time in which one object gave no receipt, and the failed requests.
+
+| second | fault | 80680572 | 094eea34 |
+|---|---|---|---|
+| 20 | Power loss of a site, for 10 s | 20.3 s; 950 | 30.6 s; 1,094 |
+| 60 | All that f domains send is lost, for 15 s | 5.3 s; 56 | 5.3 s; 72 |
+| 95 | A site is cut off from the others, but not from the clients, for 15 s | 16.5 s; 900 | 16.2 s; 900 |
+| 125 | Power loss of all hosts, for 3 s | 11.7 s; 600 | 13.2 s; 600 |
+| 170 | The f domains of one object's first members restart with disks that are 165 s old | 5.5 s; 52 | 6.0 s; 144 |
+| 220 | Those of another object restart with empty disks | 5.2 s; 18 | 5.4 s; 87 |
+| 265 | All that the other sites send to one site is lost, for 12 s | 13.4 s; 600 | 13.4 s; 600 |
+| 290 | Disks of 300 operations a second, then a power loss of all hosts, for 10 s | 19.2 s; 906 | 21.4 s; 1,140 |
+| 355 | One host pauses for 2 s, and is not sanctioned | 0.3 s; 0 | 0.3 s; 0 |
+| 365 | Power loss of one standby of three, for 1 s | 0.3 s; 0 | 0.4 s; 0 |
+| 380 | 5% packet loss between two sites, for 15 s | 0.3 s; 0 | 0.5 s; 0 |
+| 410 | Empty disks in f domains, and 3 s later a power loss of all hosts, for 3 s | 16.6 s; 787 | 23.3 s; 1,166 |
+| 480 | Three domains restart as liars | 4.2 s; 0 | 4.7 s; 3 |
+| 520 | Power loss of another site, for 5 s | 14.1 s; 606 | 21.6 s; 862 |
+
+**The answer:** the checked promises held. A site's restart is slow, which breaks none: its members caught up on one core under load, and the last object served 20 s after the power had returned.
+It was not determined whether the final build's longer times come from its machines, or from its less frequent versions of the pages.
+
+Not checked in these runs: the content of an archive's restore (the command succeeded), PostgreSQL, wrong clocks, service jars, floods, and states larger than the caches.
