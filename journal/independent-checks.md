@@ -215,7 +215,7 @@ full disks on all hosts, damaged pages in f domains, a one-way partition and sho
 
 | run | cores | receipts | 503 or 504 | result |
 |---|---|---|---|---|
-| 1 | 3, on which CI ran at a higher priority for the first 164 s | 407 | 341 | **Failed.** Three objects still lacked receipts 92 s after the power loss, so no other fault ran and the feed was not read. No result was wrong, and the read-back passed. |
+| 1 | 3, on which CI ran at a higher priority for the first 164 s | 407 | 341 | **Failed.** Four of six objects had given no receipt through one or both gateways 92 s after the power loss, so no other fault ran and the feed was not read. No result was wrong, and the read-back passed. |
 | 2 | 8, five of them shared with fault scenarios | 3,283 | 107 | No violation. All hosts and objects served 32.5 s after the power loss. The feed's 902 changes, the index and four backups equalled the model. |
 
 The first run's set-up was wrong: it got no receipt even before its first fault, and managers needed over 30 s to start. Another model read that record, and agreed that the second run is as strict. It ran once.
