@@ -137,7 +137,7 @@ The first guess for 1943, a vote on demand during a catch-up, was wrong.
 These scripts are outside the repository. 103 cases ran against the release archive, on three to six cores each. Most had C1 only and no warm-up; the two that need C2 had it.
 102 passed. The model of the prescription service reported 2,958 of 21,838 results, because it lacked `fill_released` and `next_fill_at_ms`. With those two rules, the same recorded history has no violation.
 
-Seven other files were ported first: `copy_count` and learners for spares, a renamed getter, and a download that now resumes, so that its script could not interrupt it repeatedly.
+A second model reviewed all ports. Seven other files were ported first: `copy_count` and learners for spares, a renamed getter, and a download that now resumes, so that its script could not interrupt it repeatedly.
 Three cases no longer apply, because the step limit rejects the allocation with which they exhausted one host's heap:
 
 | bug | test that remains |
@@ -150,10 +150,12 @@ A rehearsal ran five scripts at once on three cores. Most timed out in their set
 
 ### Honest faults with learners
 
-The small scenarios had seven cores each, four at a time, and those with 120 managers 29 cores. Many scenarios expect failed requests. Time ran out before `six-domains`, `pauses`, `thirteen-domains`, `partition`, `pinned-domain`, `pinned-domain-interrupted`, `six-domains-interrupted` and `pauses-300-objects`, the soaks, and the attacks on 300 objects at 2,000 requests/s.
+The small scenarios had seven cores each, four at a time, and those with 120 managers 29 cores. Many scenarios expect failed requests. Time ran out before `pinned-domain`, `pinned-domain-interrupted`, `six-domains-interrupted` and `pauses-300-objects`, the soaks, and the attacks on 300 objects at 2,000 requests/s.
 
 As a control, 0.3.0 ran `overload-half-burst` once, on nine cores beside two attacks. It failed too, but narrowly: 17,544 receipts in the burst at a median of 2.8 s, one second without a receipt, and 143 ms to a failure.
 So the shared core was slower than in earlier runs, but that does not explain 7,404 receipts and 5 s to a failure. This is probably a regression, and its cause was not found.
+
+In the three other runs with 120 managers, medians were 1.3 to 2.6 s, and `pauses` took 128 ms of processor time a request: 26 of the 29 cores. Saturation probably explains the failures of `thirteen-domains` and `partition`, but no run has confirmed that. `six-domains` replaced 314 replicas in 8.3 s, and `thirteen-domains` 229 in 9.2 s. Neither had restored all copies when it ended.
 
 | scenario | result | certified requests | median, ms | failed conditions |
 |---|---|---|---|---|
@@ -173,10 +175,16 @@ So the shared core was slower than in earlier runs, but that does not explain 7,
 | `move-back` | Passed | 5,000 of 5,000 | 101 |  |
 | `all-disks-empty` | Passed | 475 of 3,000 | 5,000 |  |
 | `all-disks-damaged` | Passed | 483 of 3,000 | 5,000 |  |
+| `six-domains` | Passed | 6,670 of 7,000 | 2,594 |  |
+| `pauses` | Passed | 12,000 of 12,000 | 1,318 |  |
+| `thirteen-domains` | **Failed** | 8,546 of 10,000 | 2,250 | failed requests from 25000 to inf ms: 2 of 4879 |
+| `partition` | **Failed** | 1,752 of 8,000 | 5,000 | the first second's requests ended 5983 ms after the heal; failed requests from 68000 to inf ms: 23 of 1136 |
 
 ### The attack matrix with learners
 
 The defaults: 10 domains, 3 of them hostile, and 12 groups of 7. Captured groups had four members. Three runs at a time had nine cores each. The matrix with 40 domains did not run.
+
+`corrupt-snapshot` corrupted 24 history items but no chunk, presumably because learners need no transfer from its hosts. One further run with `--parameter copy_count=7` passed, with no failed request.
 
 | behavior | result | failed requests of 2,500 | median, ms | p99, ms | longest outage, ms | excluded domains | hosts in purgatory |
 |---|---|---|---|---|---|---|---|
@@ -190,6 +198,30 @@ The defaults: 10 domains, 3 of them hostile, and 12 groups of 7. Captured groups
 | `withhold-replies` | Passed | 1 | 149 | 1,579 | 5,182 | 0 | 3 |
 | `feign-gap` | Passed | 2 | 234 | 3,843 | 4,492 | 0 | 0 |
 | `select-witnesses` | Passed | 0 | 241 | 2,497 | 1,725 | 0 | 0 |
+| `delay-answers` | Passed | 0 | 237 | 3,302 | 3,316 | 0 | 0 |
+| `feign-overload` | Passed | 0 | 133 | 490 | 648 | 0 | 0 |
+| `lag-learners` | Passed | 0 | 135 | 464 | 530 | 0 | 0 |
+| `feign-backlog` | Passed | 148 | 253 | 5,000 | 10,299 | 0 | 0 |
+| `split-bundles` | Passed | 0 | 124 | 367 | 419 | 0 | 0 |
+| `invalid-tags` | Passed | 0 | 134 | 575 | 749 | 0 | 0 |
+| `fill-probes` | Passed | 28 | 216 | 5,000 | 3,730 | 0 | 0 |
+| `rotate-hosts` | Passed | 0 | 189 | 1,685 | 2,221 | 0 | 0 |
+| `false-endorse` | Passed | 0 | 171 | 489 | 580 | 0 | 0 |
+| `false-witness` | Passed | 0 | 188 | 497 | 518 | 0 | 0 |
+| `starve-members` | Passed | 0 | 205 | 679 | 841 | 0 | 0 |
+| `starve-and-probe` | Passed | 0 | 363 | 1,084 | 1,099 | 0 | 0 |
+| `outrun-members` | Passed | 0 | 519 | 2,313 | 2,163 | 0 | 0 |
+| `hold-vacancy` | Passed | 0 | 183 | 614 | 607 | 0 | 0 |
+| `large-batches` | Passed | 0 | 533 | 1,925 | 1,760 | 0 | 0 |
+| `withhold-data` | Passed | 0 | 243 | 615 | 622 | 0 | 0 |
+| `corrupt-snapshot` | **Failed**; counters at 0: ['corrupt-snapshot.chunks_corrupted'] | 0 | 177 | 466 | 481 | 0 | 0 |
+| `false-accuse` | Passed | 0 | 274 | 767 | 728 | 0 | 0 |
+| `frame` | Passed | 0 | 158 | 514 | 576 | 0 | 0 |
+| `steer-placement` | Passed | 0 | 165 | 622 | 763 | 0 | 3 |
+| `stall` | Passed | 0 | 153 | 453 | 497 | 0 | 0 |
+| `flood` | Passed | 0 | 403 | 1,352 | 1,537 | 0 | 0 |
+| `valid-flood` | Passed | 0 | 423 | 1,362 | 1,525 | 0 | 0 |
+| `mixed` | Passed | 0 | 282 | 1,645 | 1,825 | 1 | 1 |
 | `wrong-reply`, captured | Passed | 0 | 93 | 1,753 | 1,885 | 3 | 0 |
 | `equivocate`, captured | Passed | 0 | 91 | 1,194 | 1,329 | 3 | 2 |
 | `fork`, captured | Passed | 0 | 200 | 2,062 | 2,228 | 3 | 0 |
