@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * damaged position, the import must start again.
  */
 public final class StateImporter {
-  /** A smaller subtree waits for its parent, which saves calls of the store. */
+  /**
+   * A smaller group waits for its parent, which saves calls of the store. So does a page of any
+   * size: {@link #saveProgress} omits a page without siblings, which must then still be in memory.
+   */
   private static final int MIN_STAGED_BYTES = 16 << 10;
 
   private final StoredStates states;
@@ -169,7 +172,7 @@ public final class StateImporter {
         return false;
       }
       if (NodeRecord.startsRecord(node, position.depth)
-          && (isDamaged || node.byteCount >= MIN_STAGED_BYTES)) {
+          && (isDamaged || (node instanceof Branch && node.byteCount >= MIN_STAGED_BYTES))) {
         states.store.stageSubtree(
             new Subtree(node, position, TrieReader.UNRECORDED),
             /* sharesRecords= */ local != null && !isDamaged);

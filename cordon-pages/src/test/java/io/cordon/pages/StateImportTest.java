@@ -3,6 +3,7 @@ package io.cordon.pages;
 import static io.cordon.pages.TestStates.applyRandomWrites;
 import static io.cordon.pages.TestStates.assertVersionsIntact;
 import static io.cordon.pages.TestStates.buildState;
+import static io.cordon.pages.TestStates.encodeKey;
 import static io.cordon.pages.TestStates.listDamagedPositions;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.NodeCache;
 import io.cordon.execution.NodePosition;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StateChunk;
 import io.cordon.execution.StateImporter;
 import io.cordon.execution.StoredStates;
@@ -113,6 +115,36 @@ class StateImportTest {
       }
       files = files.copyAfterCrash(random, /* losesPower= */ true);
       source = applyRandomWrites(source, random, keyCount, random.nextInt(200));
+    }
+  }
+
+  @Property(tries = 30)
+  void entriesOfTheMaximumSizeSurviveASaveAfterEveryPart(@ForAll long seed)
+      throws IOException, InvalidMessageException {
+    Random random = new Random(seed);
+    MemoryFiles files = new MemoryFiles();
+    // The second and third import have the previous state as their base.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      StateBuilder builder = new StateBuilder();
+      for (int key = random.nextInt(150); key >= 0; key--) {
+        builder.put(encodeKey(key), new byte[random.nextInt(5) == 0 ? 100 : 16 << 10]);
+      }
+      ObjectState source = builder.buildState();
+      FilePageStore store = new FilePageStore(files, new GroupCache(0));
+      StateImporter importer =
+          new StateImporter(new StoredStates(store, new NodeCache(0)), source.getRoot(), List.of());
+      boolean usesChunks = random.nextBoolean();
+      for (int index = 0; !importer.isComplete(); index++) {
+        if (usesChunks) {
+          importer.addChunk(
+              StateChunk.verifyChunk(source.getRoot(), index, source.exportChunk(index)));
+        } else {
+          fetchParts(importer, source, 1);
+        }
+        importer.saveProgress();
+      }
+      assertThat(importer.commitState().getRoot()).isEqualTo(source.getRoot());
+      assertVersionsIntact(store);
     }
   }
 
