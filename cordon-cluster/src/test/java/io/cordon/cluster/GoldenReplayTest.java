@@ -26,7 +26,7 @@ class GoldenReplayTest {
   private ByteString outputDigest = ByteString.EMPTY;
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void aFixedSequenceOfFaultsGivesTheRecordedStatesAndUpdates(int version) throws IOException {
     driver =
         new LogDriver(

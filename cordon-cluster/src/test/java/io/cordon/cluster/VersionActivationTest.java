@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** There are seven domains, so f is 2. */
 @ParameterizedClass
-@ValueSource(ints = {2, 3})
+@ValueSource(ints = {2, 3, 4})
 class VersionActivationTest {
   private static final int NEW_VERSION = Limits.MAX_PROTOCOL_VERSION;
 
