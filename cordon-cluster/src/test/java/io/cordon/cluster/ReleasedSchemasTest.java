@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.VersionAnnouncement;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored block counts exactly if it did for the release that first applied it. */
@@ -73,6 +76,23 @@ class ReleasedSchemasTest {
                         .addActionsBuilder()
                         .setUnknownFields(fields)))
         .isEqualTo(version < 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, true", "4, 5, false", "5, 5, true", "5, 4, false"})
+  void aCanonicalBlockMayAnnounceOnlyTheActiveVersion(
+      int version, int announcedVersion, boolean isApplied) {
+    ByteString announcement =
+        VersionAnnouncement.newBuilder()
+            .setProtocolVersion(announcedVersion)
+            .build()
+            .toByteString();
+    assertThat(
+            isBlockApplied(
+                version,
+                payload ->
+                    payload.mergeFrom(Messages.parseTrusted(Payload.parser(), announcement))))
+        .isEqualTo(isApplied);
   }
 
   private static boolean isBlockApplied(int version, Consumer<Payload.Builder> addRecord) {

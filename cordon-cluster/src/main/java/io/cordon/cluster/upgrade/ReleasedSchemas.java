@@ -65,9 +65,25 @@ public final class ReleasedSchemas {
       ServiceVersion 91
       """;
 
+  private static final String VERSION_4_ADDITIONS =
+      """
+      Bundle 1
+      BundleVote 1 2 3 4
+      BundledBatch 1 2 3 4
+      Client 7 8
+      OperatorAction 12 13
+      OperatorChange 3
+      Payload 19 20
+      RotateClientKey 1 2
+      Vote 7 8
+      """;
+
   /** One element for each version from {@link Limits#MIN_PROTOCOL_VERSION}, except the current. */
   private static final List<Set<Field>> FIELDS_BY_VERSION =
-      List.of(parseFields(VERSION_2_FIELDS), parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS));
+      List.of(
+          parseFields(VERSION_2_FIELDS),
+          parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS),
+          parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS + VERSION_4_ADDITIONS));
 
   private ReleasedSchemas() {}
 

@@ -26,11 +26,7 @@ import java.util.List;
  */
 public final class VersionActivation {
   /** Appended to an encoded {@link Payload}, which skips it. */
-  public static final ByteString ANNOUNCEMENT =
-      VersionAnnouncement.newBuilder()
-          .setProtocolVersion(Limits.MAX_PROTOCOL_VERSION)
-          .build()
-          .toByteString();
+  public static final ByteString ANNOUNCEMENT = encodeAnnouncement(Limits.MAX_PROTOCOL_VERSION);
 
   /** Q blocks of the next round follow a committed anchor, so all blocks of the second do. */
   private static final int DESCENT_ROUNDS = 2;
@@ -65,7 +61,9 @@ public final class VersionActivation {
       return false;
     }
     ClusterState.checkProtocolVersion(version);
-    state.progress.setCapacityUpgradePending(!state.isEnabled(ProtocolFeature.LEARNERS));
+    if (!state.isEnabled(ProtocolFeature.LEARNERS)) {
+      state.progress.setCapacityUpgradePending(true);
+    }
     state.operators.setProtocolVersion(version);
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
@@ -105,10 +103,18 @@ public final class VersionActivation {
   }
 
   /** A validator announces its version until it has applied the activating commit. */
-  private static ByteString removeAnnouncement(ByteString payload) {
-    return payload.endsWith(ANNOUNCEMENT)
-        ? payload.substring(0, payload.size() - ANNOUNCEMENT.size())
+  private ByteString removeAnnouncement(ByteString payload) {
+    ByteString announcement = encodeAnnouncement(state.operators.getProtocolVersion());
+    return payload.endsWith(announcement)
+        ? payload.substring(0, payload.size() - announcement.size())
         : payload;
+  }
+
+  private static ByteString encodeAnnouncement(int protocolVersion) {
+    return VersionAnnouncement.newBuilder()
+        .setProtocolVersion(protocolVersion)
+        .build()
+        .toByteString();
   }
 
   private static int readAnnouncement(DomainBlock block) {

@@ -70,9 +70,9 @@ class FilesTest {
   void genesisErrorsNameTheFileAndCause(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("genesis.json");
     assertThatThrownBy(() -> GenesisFile.readGenesis(file)).hasMessage(file + ": does not exist");
-    GenesisFile.writeGenesis(file, GENESIS.toBuilder().setFormatVersion(5).build());
+    GenesisFile.writeGenesis(file, GENESIS.toBuilder().setFormatVersion(6).build());
     assertThatThrownBy(() -> GenesisFile.readGenesis(file))
-        .hasMessage(file + ": format_version is 5, expected 1 to 4");
+        .hasMessage(file + ": format_version is 6, expected 1 to 5");
     Files.writeString(file, "{\"nmae\": \"x\"}");
     assertThatThrownBy(() -> GenesisFile.readGenesis(file)).hasMessageContaining("nmae");
   }
