@@ -1,13 +1,22 @@
 package io.cordon.node;
 
+import io.cordon.cluster.state.MissingCopies;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CompleteLearner;
+import io.cordon.protocol.proto.GlobalState;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -24,6 +33,8 @@ final class RebuildMonitor {
   private final LocalClusterState clusterState;
   private final LongSupplier missingRecordCount;
   private final LongSupplier incompleteExclusionCount;
+  private final Map<Integer, Long> waitEndsMsByObject = new HashMap<>();
+  private long certificateDueMs;
   private boolean rebuilding = true;
 
   RebuildMonitor(
@@ -69,6 +80,10 @@ final class RebuildMonitor {
             .formatted(object, view.getMembersCount(), view.getReplicaCount());
       }
     }
+    String missingCopy = rebuilding ? findMissingCopy(replicas) : "";
+    if (!missingCopy.isEmpty()) {
+      return missingCopy;
+    }
     long recordCount = rebuilding ? missingRecordCount.getAsLong() : 0;
     if (recordCount > 0) {
       return "the standby lacks %d records of the management history".formatted(recordCount);
@@ -77,6 +92,63 @@ final class RebuildMonitor {
     return exclusionCount == 0
         ? ""
         : "the host lacks the evidence of %d exclusions".formatted(exclusionCount);
+  }
+
+  /** A learner fills a vacancy at once, so a full view does not show that a copy is replaced. */
+  private String findMissingCopy(List<ReplicaStatus> replicas) {
+    GlobalState.Builder globalState = clusterState.getGlobalState().toBuilder();
+    List<View> views = new ArrayList<>();
+    for (Group group : clusterState.listGroups()) {
+      ObjectLearners.Builder learners = globalState.addLearnersBuilder();
+      for (Member learner : group.getCandidatesList()) {
+        CompleteLearner complete = Views.findCompleteLearner(group, learner.getReplicaId());
+        if (complete == null || complete.getExpired()) {
+          learners.addIncompleteHosts(learner.getHost());
+        } else if (learner.getHost() != context.host() || isCaughtUp(learner, replicas)) {
+          learners.addCompleteHosts(learner.getHost());
+        } else {
+          return "the host's learner of object %d has not caught up".formatted(views.size());
+        }
+      }
+      views.add(group.getView());
+    }
+    Roster roster = clusterState.getRoster();
+    return roster.isKnownHost(context.host())
+        ? findPossibleLoss(
+            new MissingCopies(
+                context.cluster().getParameters(), roster, globalState.build(), views))
+        : "";
+  }
+
+  /**
+   * A rebuilt copy can displace a member for its rank. The wait includes that member's return as a
+   * learner, but for a limited time, because its domain can be hostile. It ends after the next
+   * commit certificate, so that {@code cordon status} agrees.
+   */
+  private String findPossibleLoss(MissingCopies copies) {
+    long nowMs = clusterState.getActiveTimeMs();
+    String reason = "";
+    for (View view : copies.listIncompleteViews(context.host()).reversed()) {
+      if (!copies.hasCopyInDomain(view, context.domain())) {
+        waitEndsMsByObject.put(
+            view.getObject(), nowMs + context.cluster().getParameters().getSuspicionTimeoutMs());
+      }
+      if (nowMs < waitEndsMsByObject.getOrDefault(view.getObject(), 0L)) {
+        reason = "the host may have lost a copy, and " + copies.describeCopies(view);
+      }
+    }
+    if (!reason.isEmpty()) {
+      certificateDueMs = nowMs + context.cluster().getParameters().getCheckpointIntervalMs();
+      return reason;
+    }
+    return nowMs < certificateDueMs ? "no commit certificate lists the rebuilt copies yet" : "";
+  }
+
+  private static boolean isCaughtUp(Member learner, List<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(copy -> copy.getReplicaId() == learner.getReplicaId())
+        .anyMatch(
+            copy -> ReplicaPhase.SPARE.isPhaseOf(copy) || ReplicaPhase.JOINING.isPhaseOf(copy));
   }
 
   /** A host whose capacity is used has as many copies as it can have lost. */

@@ -2,6 +2,7 @@ package io.cordon.operations.drain;
 
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
+import io.cordon.cluster.state.MissingCopies;
 import io.cordon.gateway.Json;
 import io.cordon.operations.Report;
 import io.cordon.protocol.Roster;

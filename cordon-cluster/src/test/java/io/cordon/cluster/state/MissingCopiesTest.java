@@ -1,4 +1,4 @@
-package io.cordon.operations.drain;
+package io.cordon.cluster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,8 @@
-package io.cordon.operations.drain;
+package io.cordon.cluster.state;
 
-import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
@@ -13,13 +13,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the objects that lack complete copies, and have a host on which the log can build one. */
-record MissingCopies(
+public record MissingCopies(
     Parameters parameters, Roster roster, GlobalState globalState, List<View> views) {
   /** Returns nothing if no copy is left to wait for. */
-  List<String> listBlockers() {
-    BitSet freeDomains = findFreeDomains();
-    List<View> incompleteViews =
-        views.stream().filter(view -> awaitsCopy(view, freeDomains)).toList();
+  public List<String> listBlockers() {
+    List<View> incompleteViews = listIncompleteViews(findUnavailableHosts());
     return incompleteViews.isEmpty()
         ? List.of()
         : List.of(
@@ -27,25 +25,49 @@ record MissingCopies(
                 .formatted(incompleteViews.size(), incompleteViews.getFirst().getObject()));
   }
 
+  /**
+   * Returns the views of the objects that wait for a copy. {@code returningHost} counts as
+   * available, because its purgatory or drain will end.
+   */
+  public List<View> listIncompleteViews(int returningHost) {
+    BitSet unavailableHosts = findUnavailableHosts();
+    unavailableHosts.clear(returningHost);
+    return listIncompleteViews(unavailableHosts);
+  }
+
+  public boolean hasCopyInDomain(View view, int domain) {
+    return listHolderHosts(view).stream().anyMatch(host -> roster.getDomainOf(host) == domain);
+  }
+
+  public String describeCopies(View view) {
+    return "object %d has only %d of %d complete copies"
+        .formatted(view.getObject(), listHolderHosts(view).size(), getCopyCount(view));
+  }
+
+  private List<View> listIncompleteViews(BitSet unavailableHosts) {
+    BitSet freeDomains = findFreeDomains(unavailableHosts);
+    return views.stream().filter(view -> awaitsCopy(view, freeDomains)).toList();
+  }
+
+  private int getCopyCount(View view) {
+    return Copies.getCopyCount(parameters, roster, view.getReplicaCount());
+  }
+
   private boolean awaitsCopy(View view, BitSet freeDomains) {
     List<Integer> holderHosts = listHolderHosts(view);
     BitSet otherDomains = (BitSet) freeDomains.clone();
     holderHosts.forEach(host -> otherDomains.clear(roster.getDomainOf(host)));
-    return holderHosts.size() < Copies.getCopyCount(parameters, roster, view.getReplicaCount())
+    return holderHosts.size() < getCopyCount(view)
         && (getLearners(view).getIncompleteHostsCount() > 0 || !otherDomains.isEmpty());
   }
 
   /** Returns the domains with a host that can take a learner, and then still a member. */
-  private BitSet findFreeDomains() {
+  private BitSet findFreeDomains(BitSet unavailableHosts) {
     int[] loads = new int[roster.getHostCount()];
     for (View view : views) {
       listHolderHosts(view).forEach(host -> loads[host]++);
       getLearners(view).getIncompleteHostsList().forEach(host -> loads[host]++);
     }
-    BitSet unavailableHosts = new BitSet();
-    globalState.getDownHostsList().forEach(unavailableHosts::set);
-    globalState.getDrainingHostsList().forEach(unavailableHosts::set);
-    globalState.getPurgatoryList().forEach(entry -> unavailableHosts.set(entry.getHost()));
     BitSet domains = new BitSet();
     for (int host = 0; host < loads.length; host++) {
       if (roster.isActiveHost(host)
@@ -58,6 +80,14 @@ record MissingCopies(
     return domains;
   }
 
+  private BitSet findUnavailableHosts() {
+    BitSet hosts = new BitSet();
+    globalState.getDownHostsList().forEach(hosts::set);
+    globalState.getDrainingHostsList().forEach(hosts::set);
+    globalState.getPurgatoryList().forEach(entry -> hosts.set(entry.getHost()));
+    return hosts;
+  }
+
   private List<Integer> listHolderHosts(View view) {
     return Stream.concat(
             view.getMembersList().stream().map(Member::getHost),
@@ -66,8 +96,6 @@ record MissingCopies(
   }
 
   private ObjectLearners getLearners(View view) {
-    return view.getObject() < globalState.getLearnersCount()
-        ? globalState.getLearners(view.getObject())
-        : ObjectLearners.getDefaultInstance();
+    return Views.getLearners(globalState, view.getObject());
   }
 }
