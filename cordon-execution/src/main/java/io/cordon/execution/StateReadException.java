@@ -9,7 +9,7 @@ public final class StateReadException extends RuntimeException {
 
   private final transient NodePosition position;
 
-  StateReadException(NodePosition position, Exception cause) {
+  public StateReadException(NodePosition position, Exception cause) {
     super("the state's node at " + position + " is unreadable: " + cause.getMessage(), cause);
     this.position = position;
   }

@@ -19,11 +19,17 @@ public final class StateScrubber {
 
   private final StoredStates states;
   private final List<StateReadException> failures = new ArrayList<>();
-  private NodePosition nextPosition = NodePosition.ROOT;
+  private NodePosition nextPosition;
   private long byteCount;
 
   public StateScrubber(StoredStates states) {
+    this(states, NodePosition.ROOT);
+  }
+
+  /** The first pass omits what lies to the left of {@code firstPosition}. */
+  public StateScrubber(StoredStates states, NodePosition firstPosition) {
     this.states = states;
+    nextPosition = firstPosition;
   }
 
   /** Verifies about {@code maxBytes} of pages of the version {@code root}, and their groups. */

@@ -144,7 +144,25 @@ public final class FilePageStore implements PageStore, Closeable {
     return !log.hasEverHadSegments();
   }
 
-  /** Returns how many writes and compaction steps an unreadable record has ended. */
+  /**
+   * Returns which file the next start would miss, or null if none or if the directory cannot be
+   * listed. A loss counts as a failed read.
+   */
+  public synchronized @Nullable IOException findLostFile() {
+    try {
+      if (!closed) {
+        log.checkFiles();
+      }
+    } catch (UnreadableRecordException e) {
+      failedReadCount.incrementAndGet();
+      return e;
+    } catch (IOException _) {
+      // This is no evidence of a loss, and the check is periodic.
+    }
+    return null;
+  }
+
+  /** Returns how many writes, compaction steps and checks an unreadable record has ended. */
   public long getFailedReadCount() {
     return failedReadCount.get();
   }
@@ -261,18 +279,30 @@ public final class FilePageStore implements PageStore, Closeable {
     while (true) {
       Manifest manifest = log.getCommittedManifest();
       try {
-        for (StoredRoot version : manifest.versions().reversed()) {
-          if (trees.findSubtree(version, position) instanceof StoredRoot found
-              && found.hash().equals(hash)) {
-            return trees.readRecord(found, bypassesCache);
-          }
-        }
-        throw new MissingRecordException(hash);
+        StoredRoot found = findRecord(manifest, position, hash);
+        return trees.readRecord(found, bypassesCache);
       } catch (IOException e) {
         if (manifest == log.getCommittedManifest()) {
           throw e;
         }
       }
     }
+  }
+
+  /** An unreadable group of one version does not hide the records of the others. */
+  private StoredRoot findRecord(Manifest manifest, NodePosition position, ByteString hash)
+      throws IOException {
+    IOException failure = null;
+    for (StoredRoot version : manifest.versions().reversed()) {
+      try {
+        if (trees.findSubtree(version, position) instanceof StoredRoot found
+            && found.hash().equals(hash)) {
+          return found;
+        }
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw failure != null ? failure : new MissingRecordException(hash);
   }
 }

@@ -4,8 +4,10 @@ import io.cordon.protocol.runtime.StateDisk;
 import io.cordon.protocol.runtime.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +35,8 @@ public final class PageDirectory implements Closeable {
 
   /** The stores whose last step failed. They are tried again once no other store has work. */
   private final Set<FilePageStore> failedStores = ConcurrentHashMap.newKeySet();
+
+  private final Deque<FilePageStore> uncheckedStores = new ArrayDeque<>();
 
   public PageDirectory(StateDisk disk, long groupCacheBytes) {
     this.disk = disk;
@@ -85,6 +89,16 @@ public final class PageDirectory implements Closeable {
   /** Returns the size of the records that the open stores' versions reach. */
   public long getLiveBytes() {
     return storesById.values().stream().mapToLong(FilePageStore::getLiveBytes).sum();
+  }
+
+  /** Looks for lost files in the next {@code maxStoreCount} stores. It is for one thread. */
+  public void checkNextStores(int maxStoreCount) {
+    if (uncheckedStores.isEmpty()) {
+      uncheckedStores.addAll(storesById.values());
+    }
+    for (int count = 0; count < maxStoreCount && !uncheckedStores.isEmpty(); count++) {
+      uncheckedStores.remove().findLostFile();
+    }
   }
 
   /** Reclaims a bounded amount of garbage, and returns false if none is due. */

@@ -45,6 +45,9 @@ final class SegmentLog {
     int liveBytes;
     boolean unsynced;
 
+    /** The file has at least this size. After a failed write, {@code fileBytes} can exceed it. */
+    int syncedBytes;
+
     Segment(int id) {
       this.id = id;
       fileName = id + FILE_SUFFIX;
@@ -148,7 +151,8 @@ final class SegmentLog {
 
     for (Map.Entry<Integer, Integer> entry : source.committed.liveBytesBySegment().entrySet()) {
       Segment segment = registerSegment(entry.getKey());
-      segment.fileBytes = Objects.requireNonNull(source.segmentsById.get(segment.id)).fileBytes;
+      segment.fileBytes = Objects.requireNonNull(source.segmentsById.get(segment.id)).syncedBytes;
+      segment.syncedBytes = segment.fileBytes;
       segment.liveBytes = entry.getValue();
       hasNewFiles = true;
       files.linkFile(source.files, segment.fileName);
@@ -216,7 +220,13 @@ final class SegmentLog {
     manifest.writeDraft(files);
     files.syncFiles(unsyncedNames, /* syncsDirectory= */ hasNewFiles);
     hasNewFiles = false;
-    segmentsById.values().forEach(segment -> segment.unsynced = false);
+    for (Segment segment : segmentsById.values()) {
+      if (segment.unsynced) {
+        segment.syncedBytes = segment.fileBytes;
+        segment.unsynced = false;
+      }
+    }
+    checkSegments(manifest, files.listFiles());
     manifestUncertain = true;
     files.renameFile(Manifest.DRAFT_FILE_NAME, Manifest.FILE_NAME);
     files.syncDirectory();
@@ -238,6 +248,30 @@ final class SegmentLog {
     minSegmentBytes = MIN_SEGMENT_BYTES;
     if (!manifestUncertain) {
       deleteDeadSegments();
+    }
+  }
+
+  /** Throws {@link UnreadableRecordException} if the next start would miss committed data. */
+  void checkFiles() throws IOException {
+    if (!committed.versions().isEmpty()) {
+      Map<String, Long> sizesByName = files.listFiles();
+      checkFile(sizesByName, Manifest.FILE_NAME, /* minBytes= */ 1);
+      checkSegments(committed, sizesByName);
+    }
+  }
+
+  /** Reads, writes and syncs of an open file still succeed after it has lost its name. */
+  private void checkSegments(Manifest manifest, Map<String, Long> sizesByName) throws IOException {
+    for (int id : manifest.liveBytesBySegment().keySet()) {
+      Segment segment = Objects.requireNonNull(segmentsById.get(id));
+      checkFile(sizesByName, segment.fileName, segment.syncedBytes);
+    }
+  }
+
+  private static void checkFile(Map<String, Long> sizesByName, String name, long minBytes)
+      throws UnreadableRecordException {
+    if (sizesByName.getOrDefault(name, -1L) < minBytes) {
+      throw new UnreadableRecordException("the page file " + name + " was deleted or truncated");
     }
   }
 
@@ -268,8 +302,9 @@ final class SegmentLog {
 
   private void addExistingFile(String name, long fileBytes) {
     if (name.matches("[1-9][0-9]*\\" + FILE_SUFFIX)) {
-      registerSegment(Integer.parseInt(name.replace(FILE_SUFFIX, ""))).fileBytes =
-          Math.toIntExact(fileBytes);
+      Segment segment = registerSegment(Integer.parseInt(name.replace(FILE_SUFFIX, "")));
+      segment.fileBytes = Math.toIntExact(fileBytes);
+      segment.syncedBytes = segment.fileBytes;
     }
   }
 

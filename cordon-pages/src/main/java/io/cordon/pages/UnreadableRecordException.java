@@ -3,11 +3,15 @@ package io.cordon.pages;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A read of a record failed or gave damaged bytes. A full disk does not cause this. */
+/** A record is lost, or its read failed or gave damaged bytes. A full disk does not cause this. */
 final class UnreadableRecordException extends IOException {
   private static final long serialVersionUID = 1;
 
   UnreadableRecordException(RecordAddress address, @Nullable String reason) {
     super("the record at " + address + " is unreadable: " + reason);
+  }
+
+  UnreadableRecordException(String message) {
+    super(message);
   }
 }

@@ -189,4 +189,33 @@ class FilePageStoreTest {
         .isInstanceOf(StateReadException.class);
     assertThat(files.listFiles()).containsKey("1.pages");
   }
+
+  @Test
+  void noVersionIsConfirmedThatNeedsADeletedSegment() throws IOException {
+    MemoryFiles files = new MemoryFiles();
+    FilePageStore store = new FilePageStore(files, new GroupCache(1 << 20));
+    StoredStates states = new StoredStates(store, new NodeCache(0));
+    ObjectState older = buildState(2_000);
+    states.writeState(older);
+    assertThat(store.findLostFile()).isNull();
+
+    files.deleteFile("1.pages");
+
+    assertThat(store.findLostFile()).hasMessageContaining("1.pages");
+    assertThatThrownBy(() -> states.writeState(applyRandomWrites(older, new Random(1), 2_000, 1)))
+        .hasMessageContaining("1.pages");
+  }
+
+  @Test
+  void aDamagedGroupOfTheNewestVersionDoesNotHideAnOlderOne() throws IOException {
+    MemoryFiles files = new MemoryFiles();
+    ObjectState older = buildState(100);
+    new StoredStates(openStore(files), new NodeCache(0)).writeState(older);
+    new StoredStates(openStore(files), new NodeCache(0))
+        .writeState(applyRandomWrites(older, new Random(1), 100, 5));
+    // The second process has appended to its own segment, which ends with the root group.
+    files.flipBit("2.pages", files.listFiles().get("2.pages").intValue() - 1);
+
+    assertThat(TestStates.listDamagedPositions(openStore(files), older.getRoot())).isEmpty();
+  }
 }

@@ -73,14 +73,24 @@ final class RetirementPolicy {
    * quorum that copy may be the only source, and the two need not fit on the disk together.
    */
   static boolean supersedesDownload(Replica retired, Replica candidate) {
-    return candidate.loader.isDownloading()
+    boolean failsToWrite = candidate.loader.failsRepeatedly();
+    return (candidate.loader.isDownloading() || failsToWrite)
         && candidate.role.isCandidate()
         && !candidate.store.maySign()
         && retired.role.isRetired()
         && mayBeOnlySource(retired)
         && isReusable(retired)
+        && !isOpeningSnapshot(retired)
         && (hasCheckpointState(retired)
-            || (hasCheckpointHistory(retired) && candidate.loader.isDownloadStalled()));
+            || (hasCheckpointHistory(retired)
+                && (candidate.loader.isDownloadStalled() || failsToWrite)));
+  }
+
+  /** Such a copy can still turn out to be unreadable. */
+  private static boolean isOpeningSnapshot(Replica copy) {
+    return !copy.execution.hasState()
+        && copy.store.snapshots.getManifest() != null
+        && !copy.store.snapshots.isChunked();
   }
 
   /** Returns whether the copy has reached the checkpoint that candidates download. */

@@ -73,6 +73,25 @@ class StoredCopyTest {
     assertThat(harness.getMetric(HOST, "page_errors")).isEqualTo(errorCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".pages", "1.pages", "manifest"})
+  void anIdleMemberResignsSoonAfterAnOpenFileIsDeleted(String suffix) {
+    long count = harness.runLoad(0, 1_500);
+    harness.cluster.runForMs(10_000);
+    long replicaId = harness.group.findMember(HOST).getReplicaId();
+
+    getDisk().unlinkFiles(suffix);
+
+    harness.waitUntil(() -> harness.log.resignedIds.contains(replicaId), 3_000);
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.waitForJoin(HOST, 5_000);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(2_000);
+    harness.getHost(0).crash();
+    assertThat(harness.incrementCounter(HOST)).isEqualTo(count + 1);
+  }
+
   @Test
   void executionWaitsForAFullDiskOnlyAtTheMemoryLimit() {
     harness.waitForJoin(HOST, 1_000);

@@ -2,15 +2,20 @@ package io.cordon.storage;
 
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.runtime.StoreFiles;
+import io.cordon.storage.ChannelCache.Key;
+import io.cordon.storage.ChannelCache.OpenFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +23,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The files of one directory of the operating system, which it opens on first use. */
+/** The files of one directory of the operating system, which it opens on demand. */
 final class DirectoryFiles implements StoreFiles {
+  /** A failed open closes this many idle files, in case the process has no descriptor left. */
+  private static final int RECLAIMED_FILE_COUNT = 16;
+
   private static final ExecutorService SYNC_THREADS =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("cordon-disk-sync").daemon().factory());
@@ -37,24 +42,35 @@ final class DirectoryFiles implements StoreFiles {
   }
 
   private final Path directory;
-  private final Map<String, FileChannel> channelsByName = new ConcurrentHashMap<>();
+  private final ChannelCache cache;
   private boolean created;
   private volatile boolean parentSynced;
   private boolean closed;
 
   DirectoryFiles(Path directory) {
-    this.directory = directory;
+    this(directory, ChannelCache.PROCESS_CACHE);
   }
 
+  DirectoryFiles(Path directory, ChannelCache cache) {
+    this.directory = directory;
+    this.cache = cache;
+  }
+
+  /** Also closes each file that another has replaced, so that reads see what a restart would. */
   @Override
   public Map<String, Long> listFiles() throws IOException {
     Map<String, Long> sizesByName = new TreeMap<>();
-    try (Stream<Path> paths = Files.list(directory)) {
-      for (Path path : paths.toList()) {
-        sizesByName.put(path.getFileName().toString(), Files.size(path));
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        String name = path.getFileName().toString();
+        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+        cache.closeFile(new Key(this, name), attributes.fileKey());
+        sizesByName.put(name, attributes.size());
       }
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e.getMessage(), e);
     } catch (NoSuchFileException e) {
-      if (Files.exists(directory)) {
+      if (!Files.notExists(directory)) {
         throw e;
       }
     }
@@ -63,28 +79,43 @@ final class DirectoryFiles implements StoreFiles {
 
   @Override
   public byte[] readBytes(String name, long offset, int length) throws IOException {
-    FileChannel channel = getChannel(name, /* createsFile= */ false);
     ByteBuffer bytes = ByteBuffer.allocate(length);
-    while (bytes.hasRemaining()) {
-      if (channel.read(bytes, offset + bytes.position()) < 0) {
-        throw new EOFException(
-            directory.resolve(name) + " ends before offset " + (offset + length));
+    OpenFile file = acquireFile(name, /* createsFile= */ false);
+    try {
+      while (bytes.hasRemaining()) {
+        if (file.channel.read(bytes, offset + bytes.position()) < 0) {
+          throw new EOFException(
+              directory.resolve(name) + " ends before offset " + (offset + length));
+        }
       }
+    } finally {
+      cache.releaseFile(file);
     }
     return bytes.array();
   }
 
   @Override
   public void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException {
-    FileChannel channel = getChannel(name, /* createsFile= */ true);
-    for (long position = offset; bytes.hasRemaining(); ) {
-      position += channel.write(bytes, position);
+    OpenFile file = acquireFile(name, /* createsFile= */ offset == 0);
+    try {
+      file.unsynced = true;
+      for (long position = offset; bytes.hasRemaining(); ) {
+        position += file.channel.write(bytes, position);
+      }
+    } finally {
+      cache.releaseFile(file);
     }
   }
 
   @Override
   public void syncFile(String name) throws IOException {
-    getChannel(name, /* createsFile= */ false).force(false);
+    OpenFile file = acquireFile(name, /* createsFile= */ false);
+    try {
+      file.unsynced = false;
+      file.channel.force(false);
+    } finally {
+      cache.releaseFile(file);
+    }
   }
 
   @Override
@@ -157,44 +188,53 @@ final class DirectoryFiles implements StoreFiles {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    for (String name : List.copyOf(channelsByName.keySet())) {
-      closeChannel(name);
+    for (Key key : cache.listKeys(this)) {
+      closeChannel(key.name());
     }
   }
 
-  /** An interrupt of one reader closes the channel for all, so a closed one is replaced. */
-  private FileChannel getChannel(String name, boolean createsFile) throws IOException {
-    return findOpenChannel(name) instanceof FileChannel channel
-        ? channel
-        : openChannel(name, createsFile);
+  private OpenFile acquireFile(String name, boolean createsFile) throws IOException {
+    Key key = new Key(this, name);
+    return cache.acquireFile(key) instanceof OpenFile file ? file : openFile(key, createsFile);
   }
 
-  private @Nullable FileChannel findOpenChannel(String name) {
-    return channelsByName.get(name) instanceof FileChannel channel && channel.isOpen()
-        ? channel
-        : null;
-  }
-
-  private synchronized FileChannel openChannel(String name, boolean createsFile)
-      throws IOException {
+  private synchronized OpenFile openFile(Key key, boolean createsFile) throws IOException {
     if (closed) {
-      throw new IOException("the page store in " + directory + " is closed");
+      throw new IOException("the files in " + directory + " are closed");
     }
-    FileChannel channel = findOpenChannel(name);
-    if (channel == null) {
-      if (createsFile) {
-        createDirectory();
+    if (cache.acquireFile(key) instanceof OpenFile file) {
+      return file;
+    }
+    if (createsFile) {
+      createDirectory();
+    }
+    Path path = directory.resolve(key.name());
+    FileChannel channel = openChannel(path, createsFile);
+    try {
+      OpenFile file =
+          new OpenFile(channel, Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+      cache.addFile(key, file);
+      return file;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private FileChannel openChannel(Path path, boolean createsFile) throws IOException {
+    Set<StandardOpenOption> options =
+        createsFile
+            ? Set.of(StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE)
+            : Set.of(StandardOpenOption.READ, StandardOpenOption.WRITE);
+    try {
+      return FileChannel.open(path, options);
+    } catch (IOException e) {
+      // The JDK has no exception type for EMFILE.
+      if (e instanceof NoSuchFileException || !cache.closeIdleFiles(RECLAIMED_FILE_COUNT)) {
+        throw e;
       }
-      channel =
-          FileChannel.open(
-              directory.resolve(name),
-              createsFile
-                  ? Set.of(
-                      StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE)
-                  : Set.of(StandardOpenOption.READ, StandardOpenOption.WRITE));
-      channelsByName.put(name, channel);
+      return FileChannel.open(path, options);
     }
-    return channel;
   }
 
   private synchronized void createDirectory() throws IOException {
@@ -205,13 +245,8 @@ final class DirectoryFiles implements StoreFiles {
     }
   }
 
-  private void closeChannel(String name) throws IOException {
-    FileChannel channel;
-    synchronized (this) {
-      channel = channelsByName.remove(name);
-    }
-    if (channel != null) {
-      channel.close();
-    }
+  /** The lock orders this after an open that has found the file. */
+  private synchronized void closeChannel(String name) throws IOException {
+    cache.closeFile(new Key(this, name), /* currentFileKey= */ null);
   }
 }

@@ -14,7 +14,7 @@ public interface StoreFiles extends Closeable {
   /** Throws if the file ends first. */
   byte[] readBytes(String name, long offset, int length) throws IOException;
 
-  /** Writes the remaining bytes, and creates the file if it is missing. */
+  /** Writes the remaining bytes. A write at offset 0 creates the file if it is missing. */
   void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException;
 
   /** Makes the content and the size durable. */

@@ -37,6 +37,9 @@ final class HostPages {
   private static final long WARNING_INTERVAL_MS = 10_000;
   private static final int GROUP_CACHE_DIVISOR = 3;
 
+  /** A check reads the sizes of about 20 files. */
+  private static final int CHECKED_STORES_PER_INTERVAL = 32;
+
   /**
    * A host that leaves purgatory deletes its copies, and gets their objects back soon afterwards.
    */
@@ -54,6 +57,7 @@ final class HostPages {
 
   private final LongConsumer errorCounter;
   private long nextWarningMs = Long.MIN_VALUE;
+  private long nextFileCheckMs = Long.MIN_VALUE;
 
   HostPages(Environment environment) {
     this.environment = environment;
@@ -186,8 +190,17 @@ final class HostPages {
   }
 
   private void runCompactionStep() {
+    boolean checksFiles = environment.getMonotonicTimeMs() >= nextFileCheckMs;
+    if (checksFiles) {
+      nextFileCheckMs = environment.getMonotonicTimeMs() + COMPACTION_INTERVAL_MS;
+    }
     compactionQueue.addTask(
-        directory::runCompactionStep,
+        () -> {
+          if (checksFiles) {
+            directory.checkNextStores(CHECKED_STORES_PER_INTERVAL);
+          }
+          return directory.runCompactionStep();
+        },
         hasAdvanced -> {
           if (hasAdvanced) {
             runCompactionStep();

@@ -5,14 +5,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.function.LongConsumer;
 
-/** Runs the {@link CopyScrub}s of a host, one step at a time, and fast passes first. */
+/** Runs the {@link CopyScrub}s of a host, one step at a time, and urgent passes first. */
 final class ScrubScheduler {
   private static final long STEP_INTERVAL_MS = 500;
-
-  /** A slow pass over 32 GB takes 17 hours, and about 400 reads a second. */
-  private static final long SLOW_STEP_BYTES = 256 << 10;
-
-  private static final long FAST_STEP_BYTES = 4 << 20;
 
   private final Environment environment;
   private final HostPages host;
@@ -42,20 +37,22 @@ final class ScrubScheduler {
         .map(pages -> pages.scrub)
         .filter(scrub -> scrub.getNextPassMs() <= nowMs)
         .min(
-            Comparator.<CopyScrub, Boolean>comparing(scrub -> !scrub.isFast())
+            Comparator.<CopyScrub, Boolean>comparing(scrub -> !scrub.isUrgent())
                 .thenComparingLong(CopyScrub::getNextPassMs))
         .ifPresentOrElse(this::queueStep, this::scheduleStep);
   }
 
   private void queueStep(CopyScrub scrub) {
-    long maxBytes = scrub.isFast() ? FAST_STEP_BYTES : SLOW_STEP_BYTES;
+    long pauseMs = scrub.isUrgent() ? 0 : STEP_INTERVAL_MS;
     host.writeQueue.addTask(
-        () -> scrub.runStep(maxBytes),
+        scrub::runStep,
         step -> {
           byteCounter.accept(step.byteCount());
-          step.failures().forEach(host::reportError);
+          if (scrub.getDamagedPositions().isEmpty()) {
+            step.failures().forEach(host::reportError);
+          }
           scrub.acceptStep(step, environment.getMonotonicTimeMs());
-          environment.schedule(maxBytes == FAST_STEP_BYTES ? 0 : STEP_INTERVAL_MS, this::runStep);
+          environment.schedule(pauseMs, this::runStep);
         },
         _ -> scheduleStep());
   }

@@ -69,6 +69,41 @@ class DiskFaultTest {
   }
 
   @Test
+  void copiesServeAgainWithoutATransferAfterAllOfThemCountedAsDamaged() {
+    cluster.runSteps(
+        () -> {
+          List<SimulatedHost> hosts = cluster.simulation.cluster.getHosts();
+          hosts.forEach(host -> host.getStateDisk().setFailsReads(true));
+          cluster.simulation.runForMs(4_000);
+          assertThat(Views.hasQuorum(cluster.getGroup().getView())).isFalse();
+          hosts.forEach(host -> host.getStateDisk().setFailsReads(false));
+          // No second copy fits.
+          hosts.forEach(host -> host.getStateDisk().setFull(true));
+
+          cluster.waitForReceipt(20_000);
+        });
+  }
+
+  @Test
+  void anObjectIsCopiedFromOpenFilesAfterAllHostsLostTheirSegments() {
+    cluster.runSteps(
+        () -> {
+          List<Member> members = cluster.getGroup().getView().getMembersList();
+          List<SimulatedHost> hosts = cluster.simulation.cluster.getHosts();
+          hosts.forEach(host -> host.getStateDisk().unlinkFiles(".pages"));
+          cluster.waitUntil(
+              "the group has only new members",
+              () ->
+                  Collections.disjoint(cluster.getGroup().getView().getMembersList(), members)
+                      && Views.hasQuorum(cluster.getGroup().getView()),
+              40_000);
+
+          hosts.forEach(SimulatedHost::restart);
+          cluster.waitForReceipt(20_000);
+        });
+  }
+
+  @Test
   void membersThatCannotReadAreReplaced() {
     cluster.runSteps(
         () -> {
