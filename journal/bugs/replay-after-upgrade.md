@@ -41,10 +41,24 @@ No replay differed. After the upgrades in place, a new request with 5,000 keys g
 
 `ServiceCacheEvidenceTest` covers the hashes, a static table, a cache and the order of jars, and `SignedResultsTest` the second attempt.
 
+## The search for the signed outcome
+
+A model found that a replay of 0.3.0 ran out of memory. The service process lacked the compact object headers of that release's managers, so a request that boxed 12 million longs exceeded the limit of 256 MiB.
+The process has the option now, and a replay may allocate 32 times that limit (`aReplayMayAllocateMoreThanANewRequest`). Without any limit, a height that had stopped its object under 0.3.0 could run for hours.
+
+An earlier version of this entry said that no replay can repeat inputs that nothing recorded. That was wrong for the limits: the signed header records the outcome, and a rejection at a limit has a fixed charge.
+`LegacyReplay` tries a second execution, then 32 times the steps for all calls, and then each call alone with more steps, at the step limit and at the depth limit. It accepts only the signed header.
+`aReplayFindsTheSignedOutcomeOfARequestWhoseCacheDecidedTheStepLimit` covers both directions.
+
+Waiting for a checkpoint before the upgrade needs no code, but the earlier release cannot be made to wait. So it is an upgrade step.
+
 ## What remains
 
-A replay can still differ where a restart of the earlier release could have: the outcome depended on which random hashes it drew, on a cache that was empty then and is filled now, or on one that a second attempt does not fill.
-Copies of 0.2.0 stored no signed results, so they make no second attempt. Nothing recorded those inputs, so no replay can repeat them. The backup of the upgrade steps has every write, and a restore replays nothing.
+If operators skip that step, a replay can still differ in these cases, in which a restart of the earlier release could differ too:
+
+- The result's content came from a cache that was filled before the copy's snapshot. Nothing recorded that content.
+- The copy has signed nothing for the height, as learners and copies of 0.2.0 have not.
+- Two calls of one batch differ, and not both need more steps. Or the search exceeds 16,384 calls.
 
 ## Changed tests
 

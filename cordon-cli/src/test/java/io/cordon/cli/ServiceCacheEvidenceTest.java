@@ -3,15 +3,18 @@ package io.cordon.cli;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.cordon.api.Service;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.evidence.WrongExecutionBuilder;
 import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
+import io.cordon.execution.RuleSet;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
@@ -27,6 +30,7 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongExecution;
+import io.cordon.replica.execution.ExecutionPipeline.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each {@link ServiceCatalog} stands for one host, with its own caches. */
@@ -64,7 +69,7 @@ class ServiceCacheEvidenceTest {
 
   @TempDir Path directory;
   private int containmentVersion = ServiceJar.CONTAINMENT_VERSION;
-  private boolean isBeforeUpgrade;
+  private RuleSet ruleSet = RuleSet.CURRENT;
   private ServiceVersion version;
   private TestCluster cluster;
   private BatchExecutor executor;
@@ -144,7 +149,7 @@ class ServiceCacheEvidenceTest {
     containmentVersion = 1;
     installJar(LOOKUPS_AND_LOOP);
     assertThat(accuseWrongRoot(createInput("9000000")).hasWrongExecution()).isTrue();
-    isBeforeUpgrade = true;
+    ruleSet = RuleSet.RELEASE_0_3;
     assertThatThrownBy(() -> accuseWrongRoot(createInput("5000000")))
         .isInstanceOf(InvalidMessageException.class);
   }
@@ -168,7 +173,7 @@ class ServiceCacheEvidenceTest {
         }
         """);
     ServiceCatalog host = new ServiceCatalog(directory);
-    isBeforeUpgrade = true;
+    ruleSet = RuleSet.RELEASE_0_3;
     assertThat(executeBatch(host, createInput("request", "static", "c", "cc")).results())
         .extracting(Result::getStatus)
         .containsExactly(
@@ -177,7 +182,7 @@ class ServiceCacheEvidenceTest {
             RESULT_STATUS_EXECUTED,
             RESULT_STATUS_EXECUTED);
 
-    isBeforeUpgrade = false;
+    ruleSet = RuleSet.CURRENT;
     assertThat(executeBatch(host, createInput("request", "c", "cc")).results())
         .extracting(result -> result.getStatus() == RESULT_STATUS_EXECUTED)
         .containsExactly(false, true, false);
@@ -186,7 +191,7 @@ class ServiceCacheEvidenceTest {
   @Test
   void theLegacyProcessConstructsTheFirstJarFirst() throws IOException {
     containmentVersion = 0;
-    isBeforeUpgrade = true;
+    ruleSet = RuleSet.RELEASE_0_3;
     installJar(
         """
         { System.getProperties().put("firstJar", ""); }
@@ -201,6 +206,77 @@ class ServiceCacheEvidenceTest {
 
     assertThat(executeBatch(host, createInput("a")).results().getFirst().getStatus())
         .isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  @Test
+  void onlyAHeightOfRelease040KeepsTheEntriesOfAWeakMapAndIsNoEvidence() throws Exception {
+    containmentVersion = 2;
+    installJar(
+        """
+        static final java.util.Map<String, Integer> MAP = new java.util.WeakHashMap<>();
+        static long computeStep(byte[] name) { return MAP.merge("key", 1, Integer::sum); }
+        """);
+    ServiceCatalog host = new ServiceCatalog(directory);
+    assertThat(listCounts(executeBatch(host, createInput("a", "b")))).containsExactly(1L, 1L);
+    assertThat(accuseWrongRoot(createInput("a")).hasWrongExecution()).isTrue();
+    ruleSet = RuleSet.RELEASE_0_4;
+    assertThat(listCounts(executeBatch(host, createInput("a", "b")))).containsExactly(1L, 2L);
+    assertThatThrownBy(() -> accuseWrongRoot(createInput("a")))
+        .hasMessageContaining("before protocol version 5");
+  }
+
+  /** The signer's cache was filled or empty, and the replay's is the opposite. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1, true", "1, false"})
+  void aReplayFindsTheSignedOutcomeOfARequestWhoseCacheDecidedTheStepLimit(
+      int oldVersion, boolean isSignerWarm) throws IOException {
+    containmentVersion = oldVersion;
+    ruleSet = RuleSet.RELEASE_0_3;
+    installJar(
+        """
+        static boolean isWarm;
+        static long computeStep(byte[] name) {
+          isWarm |= name[0] == 'w';
+          for (int i = 0; name[0] == 'l' && !isWarm && i < 20_000_000; i++) {}
+          return 1;
+        }
+        """);
+    ServiceCatalog signer = new ServiceCatalog(directory);
+    ServiceCatalog upgradedHost = new ServiceCatalog(directory);
+    executeBatch(isSignerWarm ? signer : upgradedHost, createInput("warm"));
+    ExecutionInput input = createInput("a", "loop", "b");
+    ResultHeader signed = executeBatch(signer, input).header();
+    assertThat(executeBatch(upgradedHost, input).header()).isNotEqualTo(signed);
+
+    Service service = upgradedHost.findService(version, input.entry(), input.batch()).orElseThrow();
+    Step step = new Step(input, service, executor, header -> !header.equals(signed));
+
+    assertThat(step.executeBatch(ObjectState.EMPTY).header()).isEqualTo(signed);
+  }
+
+  @Test
+  void aReplayMayAllocateMoreThanANewRequest() throws IOException {
+    containmentVersion = 1;
+    ruleSet = RuleSet.RELEASE_0_3;
+    installJar(
+        """
+        static Object garbage;
+        static long computeStep(byte[] name) {
+          for (int i = 0; i < 400; i++) garbage = new java.util.concurrent.atomic.AtomicLongArray(1 << 17);
+          return 1;
+        }
+        """);
+    ServiceCatalog host = new ServiceCatalog(directory);
+    // JUnit would end the JVM on an OutOfMemoryError.
+    assertThatCode(
+            () -> assertThat(listCounts(executeBatch(host, createInput("a")))).containsOnly(1L))
+        .doesNotThrowAnyException();
+  }
+
+  private static List<Long> listCounts(ExecutedBatch executed) {
+    return executed.results().stream()
+        .map(result -> result.getPayload().asReadOnlyByteBuffer().getLong())
+        .toList();
   }
 
   /** Returns the longest loop that {@code host} executes, and the shortest that it rejects. */
@@ -253,7 +329,8 @@ class ServiceCacheEvidenceTest {
             .setPreviousOrderHash(cluster.getIdentity().computeInitialOrderHash(0))
             .setBatchDigest(MessageDigests.hashBatch(batch.build()))
             .setLogTimeMs(1)
-            .setRecordsChanges(!isBeforeUpgrade)
+            .setRecordsChanges(ruleSet != RuleSet.RELEASE_0_3)
+            .setIsolatesRequests(ruleSet == RuleSet.CURRENT)
             .setConfigDigest(clients.getConfigDigest())
             .build();
     return new ExecutionInput(entry, batch.build(), clients);

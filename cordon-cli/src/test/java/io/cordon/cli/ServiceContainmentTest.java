@@ -433,7 +433,7 @@ class ServiceContainmentTest {
   @Test
   void aLaterContainmentVersionIsNotAvailable() throws IOException {
     installJar("", "");
-    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(3).build())).isEmpty();
+    assertThat(catalog.findService(version.toBuilder().setContainmentVersion(4).build())).isEmpty();
   }
 
   private void installReflectiveJar(String statement) throws IOException {

@@ -62,7 +62,15 @@ class ServiceIsolationTest {
       return ++LOCAL.get()[0];                 | static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]); static { LOCAL.get()[0] = 5; }
       return ++VALUES.get(String.class)[0];    | static final ClassValue<int[]> VALUES = new ClassValue<>() { protected int[] computeValue(Class<?> type) { return new int[1]; } };
       int n = ++WEAK.get()[0]; WEAK.clear(); return n; | static final java.lang.ref.Reference<int[]> WEAK = new java.lang.ref.WeakReference<>(new int[1]);
-      return ++Holder.total;                   | static class Missing {} static class Holder { static Missing optional; static long total; }
+      return MAP.merge("key", 1, Integer::sum); | static final java.util.Map<String, Integer> MAP = new java.util.WeakHashMap<>();
+          return ++MAP.get("key")[0];              | static final java.util.Map<String, int[]> MAP = java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>(java.util.Map.of("key", new int[1])));
+          return PROXY.hashCode();                 | static final Object PROXY = java.lang.reflect.Proxy.newProxyInstance(Service.class.getClassLoader(), new Class<?>[0], new java.lang.reflect.InvocationHandler() { int total; public Object invoke(Object p, java.lang.reflect.Method m, Object[] a) { return ++total; } });
+          return ++PHANTOM.total;                  | static class Phantom extends java.lang.ref.PhantomReference<Object> { int total; Phantom() { super("", null); } } static final Phantom PHANTOM = new Phantom();
+          return ++LOADER.total;                   | static class Loader extends ClassLoader { int total; } static final Loader LOADER = new Loader();
+          return ++REQUEST.payload()[0];           | static final io.cordon.api.EncodedRequest REQUEST = new io.cordon.api.EncodedRequest(new byte[1], new byte[1]);
+          var f = Box.class.getDeclaredFields()[0]; f.setAccessible(true); f.setInt(BOX, BOX.total + 1); return BOX.total; | static class Box { final int total = "".length(); } static final Box BOX = new Box();
+          int n = FIELD.isAccessible() ? 2 : 1; FIELD.setAccessible(true); return n; | static final java.lang.reflect.Field FIELD = CounterService.class.getDeclaredFields()[0];
+          return ++Holder.total;                   | static class Missing {} static class Holder { static Missing optional; static long total; }
       return PROXY.hashCode();                 | static final Object PROXY = java.lang.reflect.Proxy.newProxyInstance(CounterService.class.getClassLoader(), new Class<?>[0], new java.lang.reflect.InvocationHandler() { int total; public Object invoke(Object p, java.lang.reflect.Method m, Object[] a) { return ++total; } });
       return (int) HANDLE.invoke(0, 1) + 1;    | static final java.lang.invoke.MethodHandle HANDLE = java.lang.invoke.MethodHandles.arrayElementVarHandle(int[].class).toMethodHandle(java.lang.invoke.VarHandle.AccessMode.GET_AND_ADD).bindTo(new int[1]);
       """)
@@ -76,7 +84,7 @@ class ServiceIsolationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @ValueSource(ints = {0, 1, 2, 3})
   void anErrorInTheInitializerOfAnUnusedClassDoesNotPreventLoading(int version) throws IOException {
     buildJar(
         "return 1;", "static class Unused { static { if (true) throw new AssertionError(); } }");
@@ -107,8 +115,11 @@ class ServiceIsolationTest {
         var indirect = java.util.Optional.of(new Object()).map(java.lang.ref.WeakReference::new).get();
         var map = new java.util.WeakHashMap<Object, Object>() {};
         map.computeIfAbsent(new Object(), _ -> 1);
+        var sizedMap = java.util.WeakHashMap.newWeakHashMap(1);
+        sizedMap.put(new Object(), 1);
+        var reflected = java.lang.ref.WeakReference.class.getConstructor(Object.class).newInstance(new Object());
         System.gc();
-        return reference.get() != null && indirect.get() != null && map.keySet().iterator().hasNext() ? 1 : 0;
+        return sizedMap.keySet().iterator().hasNext() && reflected.get() != null && reference.get() != null && indirect.get() != null && map.keySet().iterator().hasNext() ? 1 : 0;
         """,
         "");
     loadService(ServiceJar.CONTAINMENT_VERSION);

@@ -26,10 +26,21 @@ final class ServiceProcessProbe {
     List<ProcessHandle> processes =
         ProcessHandle.current()
             .children()
-            .filter(child -> child.info().commandLine().orElse("").contains("-XX:hashCode=2"))
+            .filter(child -> readCommandLine(child).endsWith(" CURRENT"))
             .toList();
     assertThat(processes).hasSize(1);
     return processes.getFirst();
+  }
+
+  /** {@code ProcessHandle.info} truncates a long class path and what follows it. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+          .replace('\0', ' ')
+          .strip();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Returns the bytes that the process has allocated. {@code directory} is for temporary files. */
@@ -38,9 +49,17 @@ final class ServiceProcessProbe {
       Path jar =
           CounterJars.buildJar(
               Files.createTempDirectory(directory, "probe").resolve("probe.jar"),
-              "java.lang.management.ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class).getTotalThreadAllocatedBytes()",
-              "");
-      allocationReader = ServiceJar.openJar(jar).getService(/* containmentVersion= */ 0);
+              "readAllocatedBytes()",
+              """
+              static long readAllocatedBytes() {
+                try {
+                  var field = Class.forName("io.cordon.manager.containment.CallMeter").getDeclaredField("THREADS");
+                  field.setAccessible(true);
+                  return ((com.sun.management.ThreadMXBean) field.get(null)).getTotalThreadAllocatedBytes();
+                } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+              }
+              """);
+      allocationReader = ServiceJar.openJar(jar).getService();
     }
     return readResult(allocationReader, "a");
   }

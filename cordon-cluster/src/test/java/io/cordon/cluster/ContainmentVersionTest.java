@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -21,5 +22,30 @@ class ContainmentVersionTest {
     changes.submitChange(changes.signChange(List.of(0, 1), change));
     assertThat(driver.clusterState.getClients().getConfig().getService().getContainmentVersion())
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, 32, 2, false",
+    "5, 32, 2, true",
+    "5, 32, 0, true",
+    "5, 32, 3, false",
+    "5, 0, 0, false"
+  })
+  void protocolVersion5MarksTheHeightsOfAnOlderJar(
+      int protocolVersion, int digestLength, int containmentVersion, boolean expected) {
+    LogDriver driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setProtocolVersion(protocolVersion)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getServiceBuilder()
+                            .setJarDigest(ByteString.copyFrom(new byte[digestLength]))
+                            .setContainmentVersion(containmentVersion)));
+    driver.runUntil(() -> driver.getMembers(0).size() >= 4, 10_000);
+    driver.orderBatch(0);
+    assertThat(driver.findEntry(0, 1).getIsolatesRequests()).isEqualTo(expected);
   }
 }

@@ -65,7 +65,7 @@ public final class EvidenceVerifier {
   static boolean hasLegacyHeight(WrongExecutionOrBuilder execution) {
     // An accuser chooses both counts, so the work must not be their product.
     return execution.getEntriesList().stream()
-        .filter(entry -> !entry.getRecordsChanges())
+        .filter(entry -> !entry.getIsolatesRequests())
         .findFirst()
         .filter(
             entry ->

@@ -51,7 +51,7 @@ public final class WrongExecutionBuilder {
     }
     if (EvidenceVerifier.hasLegacyHeight(execution)) {
       throw new InvalidMessageException(
-          "a height was ordered for a jar before protocol version 4, so correct hosts can differ");
+          "a height was ordered for a jar before protocol version 5, so correct hosts can differ");
     }
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution.build());
     List<ExecutionInput> verifiedInputs = dispute.verifyInputs();

@@ -39,15 +39,15 @@ class LegacyHeightTest {
   void aLegacyHeightPreventsCorroborationButNotTheVerificationOfARecord() throws Exception {
     createHistory(ObjectHistory.OTHER_DIGEST, 1);
     assertThatThrownBy(() -> history.proveWrongRoot(HOST))
-        .hasMessageContaining("before protocol version 4");
+        .hasMessageContaining("before protocol version 5");
     Evidence evidence = buildUncheckedEvidence();
     assertThat(checkClaim(evidence)).isEqualTo(OfferStatus.OFFER_STATUS_REJECTED);
     assertThat(verifier.verifyEvidence(evidence, chain).accusedHost()).isEqualTo(HOST);
   }
 
   @Test
-  void aLiarCannotMakeALegacyHeightOfContainmentVersion2() {
-    createHistory(ObjectHistory.OTHER_DIGEST, 2);
+  void aLiarCannotMakeALegacyHeightOfContainmentVersion3() {
+    createHistory(ObjectHistory.OTHER_DIGEST, 3);
     assertThat(checkClaim(buildUncheckedEvidence())).isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
   }
 

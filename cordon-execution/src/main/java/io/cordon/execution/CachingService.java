@@ -22,6 +22,11 @@ public interface CachingService extends Service {
   byte[] executeWithRetry(
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
+  /** Returns a view of this service whose calls may take more steps, for {@link LegacyReplay}. */
+  default CachingService raiseStepLimit() {
+    return this;
+  }
+
   /**
    * Ends an attempt that exceeds a limit on every host. The cause is a {@link StackOverflowError}
    * for the depth limit.

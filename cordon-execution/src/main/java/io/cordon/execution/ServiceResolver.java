@@ -21,23 +21,23 @@ public interface ServiceResolver {
     if (UnusedService.isSufficient(version, batch)) {
       return Optional.of(UnusedService.INSTANCE);
     }
-    return isLegacyHeight(version, entry) ? findLegacyService(version) : findService(version);
+    RuleSet rules = RuleSet.selectRules(version, entry);
+    return rules == RuleSet.CURRENT ? findService(version) : findLegacyService(version, rules);
   }
 
-  /** Like {@link #findService(ServiceVersion)}, but the code runs as it did up to 0.3.0. */
-  default Optional<Service> findLegacyService(ServiceVersion version) {
+  /**
+   * Like {@link #findService(ServiceVersion)}, but the code runs under an earlier release's rules.
+   */
+  default Optional<Service> findLegacyService(ServiceVersion version, RuleSet rules) {
     return findService(version);
   }
 
   /**
-   * Returns whether {@code entry} was ordered for a jar before protocol version 4. The releases
-   * that executed it had random identity hashes and kept the jar's caches, so its steps can exceed
-   * the limit without those, and could differ between correct hosts.
+   * Returns whether {@code entry} was ordered for a jar before protocol version 5, so that its
+   * results could differ between correct hosts.
    */
   static boolean isLegacyHeight(ServiceVersion version, OrderEntry entry) {
-    return !entry.getRecordsChanges()
-        && !version.getJarDigest().isEmpty()
-        && version.getContainmentVersion() < 2;
+    return RuleSet.selectRules(version, entry) != RuleSet.CURRENT;
   }
 
   /** Returns the SHA-256 of each service jar that this host has loaded. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
+import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.files.InvalidFileException;
@@ -70,20 +71,21 @@ public final class ServiceCatalog implements ServiceResolver {
   public Optional<Service> findService(ServiceVersion version) {
     return version.getJarDigest().isEmpty()
         ? builtInServices.findService(version)
-        : findJarService(version, /* isLegacy= */ false);
+        : findJarService(version, RuleSet.CURRENT);
   }
 
   @Override
-  public Optional<Service> findLegacyService(ServiceVersion version) {
+  public Optional<Service> findLegacyService(ServiceVersion version, RuleSet rules) {
     // Under containment version 0, only a process's first jar is constructed with the host's locale
     // and time zone. The legacy process must start with the jar that a manager loads first.
-    if (firstJarVersion.get() instanceof ServiceVersion first
-        && startLoad(first, /* isLegacy= */ true).orElse(null) instanceof JarLoad<Service> load
+    if (version.getContainmentVersion() == 0
+        && firstJarVersion.get() instanceof ServiceVersion first
+        && startLoad(first, rules).orElse(null) instanceof JarLoad<Service> load
         && load.findResult(mayBlock.getAsBoolean()).isEmpty()
         && load.isPending()) {
       return Optional.empty();
     }
-    return findJarService(version, /* isLegacy= */ true);
+    return findJarService(version, rules);
   }
 
   /** Operators ask for these before they activate a jar, whose requests would wait for a JVM. */
@@ -97,23 +99,23 @@ public final class ServiceCatalog implements ServiceResolver {
   }
 
   public Optional<ServiceJar> findJar(ServiceVersion version) {
-    return findJarService(version, /* isLegacy= */ false)
+    return findJarService(version, RuleSet.CURRENT)
         .flatMap(_ -> findJarByDigest(version.getJarDigest()));
   }
 
-  private Optional<Service> findJarService(ServiceVersion version, boolean isLegacy) {
-    return startLoad(version, isLegacy)
+  private Optional<Service> findJarService(ServiceVersion version, RuleSet rules) {
+    return startLoad(version, rules)
         .flatMap(load -> load.findResult(mayBlock.getAsBoolean()))
         .filter(service -> version.getName().equals(service.getName()));
   }
 
-  private Optional<JarLoad<Service>> startLoad(ServiceVersion version, boolean isLegacy) {
+  private Optional<JarLoad<Service>> startLoad(ServiceVersion version, RuleSet rules) {
     return findJarByDigest(version.getJarDigest())
         .map(
             jar -> {
               firstJarVersion.compareAndSet(null, version);
               return jar.startServiceLoad(
-                  new ServiceJar.Rules(version.getContainmentVersion(), isLegacy));
+                  new ServiceJar.Rules(version.getContainmentVersion(), rules));
             });
   }
 

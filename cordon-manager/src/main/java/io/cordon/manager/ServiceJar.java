@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
+import io.cordon.execution.RuleSet;
 import io.cordon.manager.containment.JarClassLoader;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.manager.serviceprocess.ServiceCode;
@@ -34,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServiceJar {
   /** The newest value of a service version's {@code containment_version}. */
-  public static final int CONTAINMENT_VERSION = 2;
+  public static final int CONTAINMENT_VERSION = 3;
 
   private static final int MAX_BYTES = 128 << 20;
 
   /** Each value has its own class loaders and instances. */
-  record Rules(int containmentVersion, boolean isLegacy) {}
+  record Rules(int containmentVersion, RuleSet ruleSet) {}
 
   private final Path file;
   private final ByteString digest;
@@ -58,7 +59,7 @@ public final class ServiceJar {
   /** Reads the jar, and instantiates its codecs and its service under the newest rules. */
   public static ServiceJar readJar(Path file) throws InvalidFileException {
     ServiceJar jar = openJar(file);
-    jar.startServiceLoad(new Rules(CONTAINMENT_VERSION, /* isLegacy= */ false)).awaitResult();
+    jar.startServiceLoad(new Rules(CONTAINMENT_VERSION, RuleSet.CURRENT)).awaitResult();
     jar.startCodecLoad().awaitResult();
     return jar;
   }
@@ -121,7 +122,7 @@ public final class ServiceJar {
   /** Throws {@link IllegalArgumentException} if the service cannot be instantiated. */
   public Service getService(int containmentVersion) {
     try {
-      return startServiceLoad(new Rules(containmentVersion, /* isLegacy= */ false)).awaitResult();
+      return startServiceLoad(new Rules(containmentVersion, RuleSet.CURRENT)).awaitResult();
     } catch (InvalidFileException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -157,7 +158,7 @@ public final class ServiceJar {
             entries,
             listProviderNames(Service.class).getFirst(),
             containmentVersion,
-            rules.isLegacy()));
+            rules.ruleSet()));
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {

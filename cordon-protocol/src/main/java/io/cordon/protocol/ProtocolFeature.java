@@ -75,7 +75,10 @@ public enum ProtocolFeature {
   BALANCING(4),
 
   /** Domains outside a group hold complete copies of its object. */
-  LEARNERS(4);
+  LEARNERS(4),
+
+  /** Order entries mark the heights of an older jar that no earlier release has executed. */
+  REQUEST_ISOLATION(5);
 
   private final int firstVersion;
 

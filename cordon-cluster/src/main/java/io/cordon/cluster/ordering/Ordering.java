@@ -462,6 +462,8 @@ public final class Ordering {
     entry
         .setView(group.getViewNumber())
         .setRecordsChanges(state.isEnabled(ProtocolFeature.CHANGE_CHAINS))
+        .setIsolatesRequests(
+            state.isEnabled(ProtocolFeature.REQUEST_ISOLATION) && state.configs.hasOlderJar())
         .setLogTimeMs(state.getLogTimeMs())
         .setConfigDigest(state.configs.getDigest(configVersion))
         .setCheckpoint(checkpoint);

@@ -5,6 +5,7 @@ import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.runtime.Channel;
 import java.util.Objects;
 import java.util.Set;
@@ -49,6 +50,12 @@ public final class ConfigHistory {
 
   public ExecutionConfig getCurrent() {
     return configs.lastEntry().getValue();
+  }
+
+  /** Returns whether a release up to 0.4.0 can have activated the current service's jar. */
+  public boolean hasOlderJar() {
+    ServiceVersion service = getCurrent().getService();
+    return !service.getJarDigest().isEmpty() && service.getContainmentVersion() < 3;
   }
 
   public ByteString getDigest(long version) {

@@ -29,6 +29,7 @@ public final class OrderChain {
   private static final int MARKER_FLAG = 4;
   private static final int RANGE_FLAG = 8;
   private static final int RECORDS_CHANGES_FLAG = 16;
+  private static final int ISOLATES_REQUESTS_FLAG = 32;
 
   // The fields of a row, whose digest is that of the batch.
   private static final int VOTER_MASK = 0;
@@ -133,6 +134,7 @@ public final class OrderChain {
         (linked.getAbandonsRange() ? RANGE_FLAG : 0)
             | (linked.getCheckpoint() ? CHECKPOINT_FLAG : 0)
             | (linked.getRecordsChanges() ? RECORDS_CHANGES_FLAG : 0)
+            | (linked.getIsolatesRequests() ? ISOLATES_REQUESTS_FLAG : 0)
             | (linked.getAuthenticated() ? AUTHENTICATED_FLAG : 0));
     rows.setField(row, BATCH_KIB, linked.getBatchKib());
     rows.setField(row, LOG_TIME_MS, linked.getLogTimeMs());
@@ -242,6 +244,7 @@ public final class OrderChain {
         .setAbandonedHeight(table.getField(row, ABANDONED_HEIGHT))
         .setAbandonsRange((flags & RANGE_FLAG) != 0)
         .setRecordsChanges((flags & RECORDS_CHANGES_FLAG) != 0)
+        .setIsolatesRequests((flags & ISOLATES_REQUESTS_FLAG) != 0)
         .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
         .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
   }

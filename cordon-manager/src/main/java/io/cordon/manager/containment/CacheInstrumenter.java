@@ -26,15 +26,18 @@ final class CacheInstrumenter {
   private static final ClassDesc RETAINING_MAP =
       ClassDesc.of(JdkCaches.RetainingMap.class.getName());
 
-  /** The JDK would merge adjacent method transforms, and apply one's filter to both. */
-  static final ClassTransform TRANSFORM =
-      ClassTransform.transformingMethodBodies(CacheInstrumenter::retainReferents)
-          .andThen(CacheInstrumenter::replaceSuperclass)
-          .andThen(
-              ClassTransform.transformingMethodBodies(
-                  CacheInstrumenter::computesClassValue, new ClassValueRecorder()));
-
   private CacheInstrumenter() {}
+
+  /** The JDK would merge adjacent method transforms, and apply one's filter to both. */
+  static ClassTransform createTransform(boolean replacesWeakMaps) {
+    CodeTransform references = CacheInstrumenter::removeReferenceQueue;
+    return ClassTransform.transformingMethodBodies(
+            replacesWeakMaps ? references.andThen(CacheInstrumenter::replaceWeakMap) : references)
+        .andThen(replacesWeakMaps ? CacheInstrumenter::replaceSuperclass : ClassBuilder::with)
+        .andThen(
+            ClassTransform.transformingMethodBodies(
+                CacheInstrumenter::computesClassValue, new ClassValueRecorder()));
+  }
 
   static boolean isWeakConstructor(String owner, String methodName) {
     return methodName.equals(ConstantDescs.INIT_NAME)
@@ -49,25 +52,25 @@ final class CacheInstrumenter {
     }
   }
 
-  private static void retainReferents(CodeBuilder builder, CodeElement element) {
+  private static void replaceWeakMap(CodeBuilder builder, CodeElement element) {
     switch (element) {
       case NewObjectInstruction allocation when isWeakMap(allocation.className()) ->
           builder.new_(RETAINING_MAP);
       case InvokeInstruction call when isConstructor(call) && isWeakMap(call.owner()) ->
           builder.invokespecial(RETAINING_MAP, ConstantDescs.INIT_NAME, call.typeSymbol());
-      case InvokeInstruction call when isConstructor(call) && isReference(call.owner()) -> {
-        // A queue would deliver the reference to a later call.
-        if (call.typeSymbol().parameterCount() == 2) {
-          builder.pop();
-        }
-        callJdkCaches(builder.dup(), "retainReferent", "(Ljava/lang/Object;)V");
-        if (call.typeSymbol().parameterCount() == 2) {
-          builder.aconst_null();
-        }
-        builder.with(call);
-      }
       default -> builder.with(element);
     }
+  }
+
+  /** A queue would deliver the reference to a later call. */
+  private static void removeReferenceQueue(CodeBuilder builder, CodeElement element) {
+    if (element instanceof InvokeInstruction call
+        && isConstructor(call)
+        && isReference(call.owner())
+        && call.typeSymbol().parameterCount() == 2) {
+      builder.pop().aconst_null();
+    }
+    builder.with(element);
   }
 
   private static boolean isConstructor(InvokeInstruction call) {

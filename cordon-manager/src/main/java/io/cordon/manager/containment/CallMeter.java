@@ -2,6 +2,7 @@ package io.cordon.manager.containment;
 
 import com.sun.management.ThreadMXBean;
 import io.cordon.execution.CachingService;
+import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceFailures;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -31,6 +32,12 @@ public final class CallMeter {
   /** From containment version 2, garbage is not limited, and only the heap limits live objects. */
   private static final long MAX_ALLOCATED_BYTES = 256 << 20;
 
+  /**
+   * How much more a replay may need than the execution that an earlier release confirmed, whose
+   * caches were filled and whose optimized code omitted allocations.
+   */
+  private static final int REPLAY_FACTOR = 32;
+
   /** Under containment version 1, a first attempt may exceed each limit by this part of it. */
   private static final int MARGIN_DIVISOR = 4;
 
@@ -54,6 +61,7 @@ public final class CallMeter {
   private final ClassFailures classFailures;
   private final int containmentVersion;
   private final boolean isFirstAttempt;
+  private final long maxAllocatedBytes;
   private boolean usesDepthMargin;
   private boolean usesStepMargin;
   private @Nullable Error firstLimitError;
@@ -66,9 +74,14 @@ public final class CallMeter {
   private long limitErrorCount;
   private @Nullable Error hostFailure;
 
-  private CallMeter(ClassFailures classFailures, int containmentVersion, boolean isFirstAttempt) {
+  private CallMeter(
+      ClassFailures classFailures,
+      int containmentVersion,
+      RuleSet ruleSet,
+      boolean isFirstAttempt) {
     this.containmentVersion = containmentVersion;
     this.isFirstAttempt = isFirstAttempt;
+    maxAllocatedBytes = MAX_ALLOCATED_BYTES * (ruleSet == RuleSet.CURRENT ? 1 : REPLAY_FACTOR);
     this.classFailures = classFailures;
   }
 
@@ -76,10 +89,11 @@ public final class CallMeter {
   static <T, X extends Throwable> T meterCall(
       ClassFailures classFailures,
       int containmentVersion,
+      RuleSet ruleSet,
       boolean isFirstAttempt,
       ScopedValue.CallableOp<T, X> call)
       throws X {
-    CallMeter meter = new CallMeter(classFailures, containmentVersion, isFirstAttempt);
+    CallMeter meter = new CallMeter(classFailures, containmentVersion, ruleSet, isFirstAttempt);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
       meter.checkLimits();
@@ -100,6 +114,10 @@ public final class CallMeter {
   /** Returns the containment version of the current call, or 0 outside a call. */
   static int getContainmentVersion() {
     return CURRENT.isBound() ? CURRENT.get().containmentVersion : 0;
+  }
+
+  static void raiseStepLimit() {
+    CURRENT.get().remainingSteps = MAX_STEPS * REPLAY_FACTOR;
   }
 
   static long addMargin(long limit) {
@@ -249,10 +267,10 @@ public final class CallMeter {
         && ++callCount % CALLS_PER_ALLOCATION_CHECK == 0
         && THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
             > (usesDepthMargin || usesStepMargin
-                ? addMargin(MAX_ALLOCATED_BYTES)
-                : MAX_ALLOCATED_BYTES)) {
+                ? addMargin(maxAllocatedBytes)
+                : maxAllocatedBytes)) {
       hostFailure =
-          new OutOfMemoryError("one call allocated more than " + MAX_ALLOCATED_BYTES + " bytes");
+          new OutOfMemoryError("one call allocated more than " + maxAllocatedBytes + " bytes");
     }
     checkHostFailure();
     checkLimits();

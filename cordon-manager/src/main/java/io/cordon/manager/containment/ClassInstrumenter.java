@@ -1,6 +1,7 @@
 package io.cordon.manager.containment;
 
 import io.cordon.api.Service;
+import io.cordon.execution.RuleSet;
 import java.io.ByteArrayInputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -53,14 +54,13 @@ public final class ClassInstrumenter {
   private final ClassFile classFile;
   private final CallInstrumenter calls;
   private final int containmentVersion;
-  private final boolean isLegacy;
+  private final RuleSet ruleSet;
 
   /**
    * @param entries the jar's entries by name
-   * @param isLegacy the classes keep the JVM's identity hashes and weak references
    */
-  public ClassInstrumenter(Map<String, byte[]> entries, int containmentVersion, boolean isLegacy) {
-    this.isLegacy = isLegacy;
+  public ClassInstrumenter(Map<String, byte[]> entries, int containmentVersion, RuleSet ruleSet) {
+    this.ruleSet = ruleSet;
     this.containmentVersion = containmentVersion;
     calls = new CallInstrumenter(entries, containmentVersion);
     // Stack maps need superclasses. A class that the jar lacks must fail only when it is reached.
@@ -117,10 +117,10 @@ public final class ClassInstrumenter {
         containmentVersion == 0
             ? model
             : ReferenceBridges.addBridges(classFile, model, containmentVersion),
-        isLegacy
+        ruleSet == RuleSet.RELEASE_0_3
             ? metering
             : metering
-                .andThen(CacheInstrumenter.TRANSFORM)
+                .andThen(CacheInstrumenter.createTransform(ruleSet == RuleSet.RELEASE_0_4))
                 .andThen(HashInstrumenter.addMembers(model)));
   }
 
@@ -130,7 +130,8 @@ public final class ClassInstrumenter {
     String superclass = model.superclass().orElseThrow().asInternalName();
     FrameInstrumenter frame = new FrameInstrumenter(builder, code, containmentVersion);
     frame.emitEntry();
-    if (!isLegacy && method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+    if (ruleSet != RuleSet.RELEASE_0_3
+        && method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
       HashInstrumenter.assignHash(builder, model);
     }
     Set<Label> earlierLabels = new HashSet<>();

@@ -54,6 +54,7 @@ final class FieldAccess {
 
   private final Storage storage;
   private final boolean isMutable;
+  private final boolean isReflectivelyMutable;
   private final long offset;
 
   FieldAccess(Declaration field) throws ReflectiveOperationException {
@@ -66,6 +67,12 @@ final class FieldAccess {
           case LONG, DOUBLE -> Storage.LONG;
         };
     isMutable = !field.isFinal();
+    Class<?> owner = field.owner();
+    isReflectivelyMutable =
+        !field.isStatic()
+            && owner.getClassLoader() instanceof JarClassLoader
+            && !owner.isRecord()
+            && !owner.isHidden();
     offset =
         JdkInternals.findFieldOffset(
             field.isStatic()
@@ -94,6 +101,11 @@ final class FieldAccess {
 
   boolean isMutable() {
     return isMutable;
+  }
+
+  /** Returns whether a library such as Jackson can set the field although it is final. */
+  boolean isReflectivelyMutable() {
+    return isReflectivelyMutable;
   }
 
   /** Returns a reference, or the boxed bits of a primitive value. */

@@ -1,7 +1,9 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.RuleSet;
 import java.lang.ref.PhantomReference;
 import java.lang.ref.Reference;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * jar reach, including those inside the JDK's objects.
  */
 final class HeapSnapshot {
-  /** The JVM changes or links their instances, and none holds a service's data. */
+  /** The JVM changes or links their instances. Only a subclass's fields hold a service's data. */
   private static final List<Class<?>> RUNTIME_TYPES =
       List.of(
           String.class,
@@ -35,6 +37,11 @@ final class HeapSnapshot {
   private static final Pattern RUNTIME_FIELD_OWNERS =
       Pattern.compile("java[.]lang[.]((invoke|reflect|ref)[.].*|ClassValue)");
 
+  /** Reflection does not list this field, which {@code setAccessible} sets. */
+  private static final FieldAccess.Declaration ACCESSIBLE_FLAG =
+      new FieldAccess.Declaration(
+          AccessibleObject.class, "override", boolean.class, /* modifiers= */ 0);
+
   private record FieldValue(Object owner, FieldAccess field, @Nullable Object value) {}
 
   private record ArrayValue(Object array, Object copy, int length) {}
@@ -47,9 +54,10 @@ final class HeapSnapshot {
    * @param classes the initialized classes of the jar
    * @param isShared is asked once about each object, and excludes those that other threads can use
    */
-  HeapSnapshot(Object service, List<Class<?>> classes, Predicate<Object> isShared)
+  HeapSnapshot(Object service, List<Class<?>> classes, Predicate<Object> isShared, RuleSet ruleSet)
       throws ReflectiveOperationException {
-    Traversal traversal = new Traversal(service.getClass().getClassLoader(), isShared);
+    Traversal traversal =
+        new Traversal(service.getClass().getClassLoader(), isShared, ruleSet == RuleSet.CURRENT);
     traversal.addObject(service);
     for (Class<?> type : classes) {
       for (FieldAccess.Declaration field : FieldAccess.listDeclarations(type)) {
@@ -78,11 +86,16 @@ final class HeapSnapshot {
   private final class Traversal {
     private final ClassLoader jarLoader;
     private final Predicate<Object> isShared;
+
+    /** False in a replay of release 0.4.0, which skipped some objects and fields. */
+    private final boolean isComplete;
+
     private final IdentitySet visited = new IdentitySet();
     private final Deque<Object> pending = new ArrayDeque<>();
     private final Map<Class<?>, List<FieldAccess>> fieldsByClass = new HashMap<>();
 
-    Traversal(ClassLoader jarLoader, Predicate<Object> isShared) {
+    Traversal(ClassLoader jarLoader, Predicate<Object> isShared, boolean isComplete) {
+      this.isComplete = isComplete;
       this.jarLoader = jarLoader;
       this.isShared = isShared;
     }
@@ -98,7 +111,7 @@ final class HeapSnapshot {
 
     void recordField(Object owner, FieldAccess field) {
       Object value = field.readValue(owner);
-      if (field.isMutable()) {
+      if (field.isMutable() || (isComplete && field.isReflectivelyMutable())) {
         fieldValues.add(new FieldValue(owner, field, value));
       }
       if (!field.isPrimitive()) {
@@ -138,14 +151,23 @@ final class HeapSnapshot {
         fields = new ArrayList<>();
         for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
           for (FieldAccess.Declaration field : FieldAccess.listDeclarations(owner)) {
-            if (!field.isStatic() && canHoldServiceData(field)) {
+            if (!field.isStatic() && isRestoredField(type, field)) {
               fields.add(new FieldAccess(field));
             }
           }
         }
+        if (isComplete && AccessibleObject.class.isAssignableFrom(type)) {
+          fields.add(new FieldAccess(ACCESSIBLE_FLAG));
+        }
         fieldsByClass.put(type, fields);
       }
       return fields;
+    }
+
+    private boolean isRestoredField(Class<?> type, FieldAccess.Declaration field) {
+      return isRuntimeType(type)
+          ? field.owner().getClassLoader() == jarLoader
+          : canHoldServiceData(field);
     }
 
     /** A method handle's bound arguments are in final fields. */
@@ -158,11 +180,17 @@ final class HeapSnapshot {
           || (field.isFinal() && Modifier.isPublic(field.type().getModifiers()));
     }
 
-    /** An object of another class loader is the manager's, such as a handler of a logger. */
     private boolean belongsToRuntime(Object value) {
       ClassLoader loader = value.getClass().getClassLoader();
+      if (isComplete) {
+        return loader != jarLoader && isRuntimeType(value.getClass());
+      }
       return (loader != null && loader != jarLoader && loader != jarLoader.getParent())
-          || RUNTIME_TYPES.stream().anyMatch(type -> type.isInstance(value));
+          || isRuntimeType(value.getClass());
+    }
+
+    private static boolean isRuntimeType(Class<?> type) {
+      return RUNTIME_TYPES.stream().anyMatch(runtimeType -> runtimeType.isAssignableFrom(type));
     }
   }
 }

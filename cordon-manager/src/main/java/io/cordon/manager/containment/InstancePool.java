@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.execution.RuleSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -19,6 +20,7 @@ final class InstancePool implements InstanceProvider {
   private final String serviceClassName;
   private final List<String> statefulClassNames;
   private final int containmentVersion;
+  private final RuleSet ruleSet;
   private final Deque<ServiceInstance> idleInstances = new ConcurrentLinkedDeque<>();
 
   /**
@@ -34,8 +36,10 @@ final class InstancePool implements InstanceProvider {
       Supplier<ClassLoader> loaderFactory,
       String serviceClassName,
       List<String> statefulClassNames,
-      int containmentVersion)
+      int containmentVersion,
+      RuleSet ruleSet)
       throws ReflectiveOperationException {
+    this.ruleSet = ruleSet;
     this.loaderFactory = loaderFactory;
     this.serviceClassName = serviceClassName;
     this.statefulClassNames = statefulClassNames;
@@ -92,7 +96,7 @@ final class InstancePool implements InstanceProvider {
   }
 
   private ServiceInstance createInstance() throws ReflectiveOperationException {
-    return new ServiceInstance(loaderFactory.get(), serviceClassName, containmentVersion);
+    return new ServiceInstance(loaderFactory.get(), serviceClassName, containmentVersion, ruleSet);
   }
 
   /** A jar can compare a call's thread with its initializers', so they always differ. */

@@ -8,9 +8,8 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the caches of one call that a {@link HeapSnapshot} cannot control: entries that the JDK
- * stores outside the jar's objects, and those that the garbage collector could remove. Instrumented
- * classes call the public members.
+ * Tracks the entries of one call that the JDK stores outside the jar's objects, where no {@link
+ * HeapSnapshot} restores them. Instrumented classes call the public members.
  */
 public final class JdkCaches {
   static final ScopedValue<JdkCaches> CURRENT = ScopedValue.newInstance();
@@ -18,16 +17,8 @@ public final class JdkCaches {
   private record ClassValueEntry(ClassValue<?> values, Class<?> type) {}
 
   private final List<ClassValueEntry> classValueEntries = new ArrayList<>();
-  private final List<@Nullable Object> referents = new ArrayList<>();
 
   JdkCaches() {}
-
-  /** Precedes the constructor of a weak or soft reference, and keeps it set during the call. */
-  public static void retainReferent(@Nullable Object referent) {
-    if (CURRENT.isBound()) {
-      CURRENT.get().referents.add(referent);
-    }
-  }
 
   /** Starts each method with the signature of {@code ClassValue.computeValue}. */
   public static void recordClassValue(Object receiver, @Nullable Class<?> type) {
@@ -40,10 +31,9 @@ public final class JdkCaches {
     classValueEntries.forEach(entry -> entry.values().remove(entry.type()));
     ResourceBundle.clearCache(jarLoader);
     classValueEntries.clear();
-    referents.clear();
   }
 
-  /** Replaces {@link WeakHashMap}, all of whose insertions call {@link #put}. */
+  /** Replaces {@link WeakHashMap} in replays of release 0.4.0, whose snapshots skip this class. */
   public static class RetainingMap<K, V> extends WeakHashMap<K, V> {
     public RetainingMap() {}
 
@@ -57,12 +47,6 @@ public final class JdkCaches {
 
     public RetainingMap(Map<? extends K, ? extends V> entries) {
       super(entries);
-    }
-
-    @Override
-    public V put(K key, V value) {
-      retainReferent(key);
-      return super.put(key, value);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.CachingService.DiscardedAttemptException;
 import io.cordon.execution.CachingService.LimitExceededException;
+import io.cordon.execution.RuleSet;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,14 +32,14 @@ public final class MeteredService {
    * Instantiates {@code className}.
    *
    * @param entries the jar's entries by name
-   * @param isLegacy all calls share one instance, which keeps its caches and initializes each class
-   *     at its first use, as up to 0.3.0
+   * @param ruleSet under {@link RuleSet#RELEASE_0_3}, all calls share one instance, which keeps its
+   *     caches and initializes each class at its first use
    */
   public MeteredService(
-      Map<String, byte[]> entries, String className, int containmentVersion, boolean isLegacy)
+      Map<String, byte[]> entries, String className, int containmentVersion, RuleSet ruleSet)
       throws ReflectiveOperationException {
     this.containmentVersion = containmentVersion;
-    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion, isLegacy);
+    ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion, ruleSet);
     Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
     UnaryOperator<byte[]> transformer =
         bytes ->
@@ -46,16 +47,19 @@ public final class MeteredService {
                 ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
     Supplier<ClassLoader> loaderFactory = () -> new JarClassLoader(entries, transformer);
     instances =
-        isLegacy
+        ruleSet == RuleSet.RELEASE_0_3
             ? new SharedInstance(
                 ServiceThreads.runOnNewThread(
                     containmentVersion,
-                    () -> new ServiceInstance(loaderFactory.get(), className, containmentVersion)))
+                    () ->
+                        new ServiceInstance(
+                            loaderFactory.get(), className, containmentVersion, ruleSet)))
             : new InstancePool(
                 loaderFactory,
                 className,
                 ClassInstrumenter.listStatefulClasses(entries),
-                containmentVersion);
+                containmentVersion,
+                ruleSet);
   }
 
   public int getContainmentVersion() {
@@ -68,10 +72,18 @@ public final class MeteredService {
 
   /** Implements {@link CachingService#executeWithRetry}. */
   public byte[] executeRequest(
-      ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+      ServiceContext context,
+      byte[] payload,
+      boolean raisesStepLimit,
+      Predicate<RuntimeException> prepareRetry) {
     // The result can be a buffer of the jar, which is then restored.
     Function<Service, byte[]> execution =
-        service -> service.execute(context, payload.clone()).clone();
+        service -> {
+          if (raisesStepLimit) {
+            CallMeter.raiseStepLimit();
+          }
+          return service.execute(context, payload.clone()).clone();
+        };
     if (containmentVersion == 0) {
       return executeUnderVersion0(context, execution);
     }

@@ -3,6 +3,8 @@ package io.cordon.manager.containment;
 import static java.util.Objects.requireNonNull;
 
 import io.cordon.api.Service;
+import io.cordon.execution.RuleSet;
+import io.cordon.manager.jdkhooks.ServiceThread;
 import java.lang.invoke.VarHandle;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -22,12 +24,14 @@ final class ServiceInstance {
   private final JdkCaches caches = new JdkCaches();
   private final ClassLoader loader;
   private final int containmentVersion;
+  private final RuleSet ruleSet;
   private final Service service;
   private @Nullable HeapSnapshot snapshot;
 
   /** {@code loader} instruments for {@code containmentVersion}. */
-  ServiceInstance(ClassLoader loader, String className, int containmentVersion)
+  ServiceInstance(ClassLoader loader, String className, int containmentVersion, RuleSet ruleSet)
       throws ReflectiveOperationException {
+    this.ruleSet = ruleSet;
     this.loader = loader;
     this.containmentVersion = containmentVersion;
     // Under version 0, replicas agree on what a process's first jar read from the hosts' defaults.
@@ -60,7 +64,7 @@ final class ServiceInstance {
     }
     // The JDK and cordon-api take precedence over a jar's copies of their classes.
     classes.removeIf(type -> type.getClassLoader() != loader);
-    snapshot = new HeapSnapshot(service, classes, isShared);
+    snapshot = new HeapSnapshot(service, classes, isShared, ruleSet);
     snapshot.clearThreadLocals();
     caches.clearEntries(loader);
   }
@@ -75,6 +79,7 @@ final class ServiceInstance {
       initialState.clearThreadLocals();
       initialState.restoreValues();
       caches.clearEntries(loader);
+      ServiceThread.releaseReferents();
       snapshot = initialState;
     }
   }
@@ -95,6 +100,7 @@ final class ServiceInstance {
       return CallMeter.<T, X>meterCall(
           classFailures,
           containmentVersion,
+          ruleSet,
           isFirstAttempt,
           containmentVersion == 0 ? call : () -> isolateCall(call));
     } catch (NoClassDefFoundError e) {

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.manager.jdkhooks.ServiceThread;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,7 @@ public final class ServiceThreads {
 
   /** Under version 0 a stack overflow is a result, so the stack keeps its default size. */
   public static void startThread(int containmentVersion, Runnable task) {
-    Thread.ofPlatform()
-        .name("cordon-service")
-        .daemon()
-        .inheritInheritableThreadLocals(false)
-        .stackSize(containmentVersion == 0 ? 0 : STACK_BYTES)
-        .start(task);
+    new ServiceThread(task, containmentVersion == 0 ? 0 : STACK_BYTES).start();
   }
 
   static <T, X extends Throwable> T runOnNewThread(

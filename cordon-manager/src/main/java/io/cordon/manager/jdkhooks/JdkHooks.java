@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The methods that the patched classes of the JDK call. They run before the JVM can link a lambda
- * or a string concatenation, and only this class file is copied into the patch.
+ * or a string concatenation, and only the class files of this package are copied into the patch.
  */
 public final class JdkHooks implements Comparator<Executable> {
   public static final String HASH_FIELD_NAME = "cordon$hash";

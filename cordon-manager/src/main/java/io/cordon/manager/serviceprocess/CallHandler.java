@@ -42,7 +42,7 @@ final class CallHandler {
         try {
           service =
               new MeteredService(
-                  code.entries(), code.className(), code.containmentVersion(), code.isLegacy());
+                  code.entries(), code.className(), code.containmentVersion(), code.ruleSet());
         } catch (Throwable thrown) {
           Throwable cause = requireNonNullElse(thrown.getCause(), thrown);
           connection.writeType(MessageType.THROW);
@@ -131,10 +131,12 @@ final class CallHandler {
 
   private Supplier<Encoder> readExecution() throws IOException {
     byte[] payload = connection.readBytes();
+    boolean raisesStepLimit = connection.input.readBoolean();
     RemoteContext context = new RemoteContext(connection, service.getContainmentVersion());
     return () -> {
       try {
-        byte[] result = service.executeRequest(context, payload, context::prepareRetry);
+        byte[] result =
+            service.executeRequest(context, payload, raisesStepLimit, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         context.finishRequest();

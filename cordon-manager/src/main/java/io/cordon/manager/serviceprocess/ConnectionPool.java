@@ -80,7 +80,7 @@ final class ConnectionPool {
   private synchronized Connection openConnection() throws IOException {
     Connection connection = null;
     try {
-      connection = ServiceProcess.openConnection(code.isLegacy());
+      connection = ServiceProcess.openConnection(ProcessKind.selectKind(code));
       connection.output.writeLong(serviceId);
       MessageType type = connection.awaitMessage();
       if (type == MessageType.GET_JAR) {

@@ -14,9 +14,10 @@ record ContextDispatcher(
   private static final Encoder NO_FIELDS = () -> {};
 
   /** Sends the request, and returns the type of the message that ends it. */
-  MessageType executeRequest(byte[] payload) throws IOException {
+  MessageType executeRequest(byte[] payload, boolean raisesStepLimit) throws IOException {
     connection.writeType(MessageType.EXECUTE);
     connection.writeBytes(payload);
+    connection.output.writeBoolean(raisesStepLimit);
     connection.output.writeLong(context.getCallerId());
     connection.output.writeLong(context.getLogTimeMs());
     connection.output.writeInt(context.getObjectIndex());

@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.util.Objects.requireNonNull;
 
 import io.cordon.manager.jdkhooks.JdkHooks;
+import io.cordon.manager.jdkhooks.ServiceThread;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -38,13 +39,26 @@ final class JdkPatch {
   /** Fills {@code directory} for the option {@code --patch-module}. */
   static void writePatch(Path directory) throws IOException {
     JdkPatch patch = new JdkPatch(directory);
-    String hooksName = JdkHooks.class.getName().replace('.', '/');
-    patch.writeClass(hooksName, readClass(hooksName));
+    for (Class<?> type : List.of(JdkHooks.class, ServiceThread.class)) {
+      String name = type.getName().replace('.', '/');
+      patch.writeClass(name, readClass(name));
+    }
     patch.removeNondeterminism();
     patch.limitBuffers();
   }
 
   private void removeNondeterminism() throws IOException {
+    // A garbage collection must not clear a reference during a call, whoever has created it.
+    patchClass(
+        "java/lang/ref/Reference",
+        insertAtStart(
+            "<init>[(]Ljava/lang/Object;L",
+            code ->
+                code.aload(1)
+                    .invokestatic(
+                        ClassDesc.of(ServiceThread.class.getName()),
+                        "retainReferent",
+                        MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)V"))));
     // The salt decides the iteration order of Set.of and Map.of.
     patchClass(
         "java/util/ImmutableCollections",

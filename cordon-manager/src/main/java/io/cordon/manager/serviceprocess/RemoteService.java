@@ -21,11 +21,13 @@ public final class RemoteService implements CachingService {
 
   private final ConnectionPool pool;
   private final String name;
+  private final boolean raisesStepLimit;
 
   /** Every batch needs the retention, which depends on the settings alone. */
   private volatile @Nullable Retention lastRetention;
 
-  private RemoteService(ConnectionPool pool, String name) {
+  private RemoteService(ConnectionPool pool, String name, boolean raisesStepLimit) {
+    this.raisesStepLimit = raisesStepLimit;
     this.pool = pool;
     this.name = name;
   }
@@ -38,7 +40,7 @@ public final class RemoteService implements CachingService {
         .start(
             () -> {
               try {
-                ServiceProcess.openConnection(/* isLegacy= */ false).close();
+                ServiceProcess.openConnection(ProcessKind.CURRENT).close();
               } catch (IOException _) {
                 // The first load of a jar tries again, and reports the failure.
               }
@@ -53,7 +55,12 @@ public final class RemoteService implements CachingService {
             connection -> sendQuery(connection, MessageType.GET_NAME, /* settings= */ null),
             Connection::readString,
             () -> true);
-    return new RemoteService(pool, name);
+    return new RemoteService(pool, name, /* raisesStepLimit= */ false);
+  }
+
+  @Override
+  public CachingService raiseStepLimit() {
+    return new RemoteService(pool, name, /* raisesStepLimit= */ true);
   }
 
   @Override
@@ -71,7 +78,8 @@ public final class RemoteService implements CachingService {
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
     return pool.callService(
         connection ->
-            new ContextDispatcher(connection, context, prepareRetry).executeRequest(payload),
+            new ContextDispatcher(connection, context, prepareRetry)
+                .executeRequest(payload, raisesStepLimit),
         Connection::readBytes,
         () -> prepareRetry.test(new DiscardedAttemptException()));
   }

@@ -1,5 +1,6 @@
 package io.cordon.manager.serviceprocess;
 
+import io.cordon.execution.RuleSet;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,10 +9,9 @@ import java.util.Map;
  * What the service process needs to load a service.
  *
  * @param entries the jar's entries by name
- * @param isLegacy the service runs as it did up to 0.3.0, in the legacy process
  */
 public record ServiceCode(
-    Map<String, byte[]> entries, String className, int containmentVersion, boolean isLegacy) {
+    Map<String, byte[]> entries, String className, int containmentVersion, RuleSet ruleSet) {
   static ServiceCode readCode(Connection connection) throws IOException {
     Map<String, byte[]> entries = new HashMap<>();
     for (int count = connection.input.readInt(); count > 0; count--) {
@@ -21,7 +21,7 @@ public record ServiceCode(
         entries,
         connection.readString(),
         connection.input.readInt(),
-        connection.input.readBoolean());
+        RuleSet.values()[connection.input.readByte()]);
   }
 
   void writeCode(Connection connection) throws IOException {
@@ -32,6 +32,6 @@ public record ServiceCode(
     }
     connection.writeString(className);
     connection.output.writeInt(containmentVersion);
-    connection.output.writeBoolean(isLegacy);
+    connection.writeConstant(ruleSet);
   }
 }

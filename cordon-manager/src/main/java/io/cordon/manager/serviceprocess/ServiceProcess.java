@@ -9,7 +9,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
  * The child JVM that runs all service jars of this JVM. It starts with the first connection, and
  * again whenever it refuses one. It has no state that a result depends on.
  *
- * <p>A second one, the <em>legacy process</em>, replays what releases up to 0.3.0 have ordered.
- * Like their managers, it has random identity hashes and an unchanged JDK.
+ * <p>Jars of earlier releases can need a further one of another {@link ProcessKind}.
  */
 final class ServiceProcess {
   static final String SOCKET_NAME = "socket";
@@ -37,6 +36,9 @@ final class ServiceProcess {
           // Optimized code would omit the messages of exceptions.
           "-XX:-OmitStackTraceInFastThrow",
           "-XX:+UseSerialGC",
+          // Managers up to 0.3.0 had this option, so their calls allocated no less than a replay
+          // does.
+          "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
           "-Xms32m",
           "-Xmx" + HEAP_MIB + "m",
@@ -60,40 +62,41 @@ final class ServiceProcess {
   private static final Pattern INHERITED_OPTIONS =
       Pattern.compile("-Xss.*|-D(user[.]|cordon[.]|file[.]encoding=).*");
 
-  private static final Map<Boolean, ServiceProcess> PROCESSES_BY_IS_LEGACY = new HashMap<>();
+  private static final Map<ProcessKind, ServiceProcess> PROCESSES_BY_KIND =
+      new EnumMap<>(ProcessKind.class);
 
   private final ProcessDirectory directory = new ProcessDirectory();
   private final Process process;
 
-  private ServiceProcess(boolean isLegacy) throws IOException {
+  private ServiceProcess(ProcessKind kind) throws IOException {
     try {
-      process = startJvm(isLegacy);
+      process = startJvm(kind);
     } catch (IOException e) {
       directory.close();
       throw e;
     }
   }
 
-  static synchronized Connection openConnection(boolean isLegacy) throws IOException {
-    if (PROCESSES_BY_IS_LEGACY.get(isLegacy) instanceof ServiceProcess current) {
+  static synchronized Connection openConnection(ProcessKind kind) throws IOException {
+    if (PROCESSES_BY_KIND.get(kind) instanceof ServiceProcess current) {
       try {
         return current.connectSocket();
       } catch (SocketException e) {
         LOG.atWarn().addKeyValue("reason", e.getMessage()).log("restarting the service process");
-        PROCESSES_BY_IS_LEGACY.remove(isLegacy);
+        PROCESSES_BY_KIND.remove(kind);
         current.destroyProcess();
       }
     }
-    ServiceProcess started = new ServiceProcess(isLegacy);
-    PROCESSES_BY_IS_LEGACY.put(isLegacy, started);
+    ServiceProcess started = new ServiceProcess(kind);
+    PROCESSES_BY_KIND.put(kind, started);
     return started.awaitConnection();
   }
 
-  private Process startJvm(boolean isLegacy) throws IOException {
+  private Process startJvm(ProcessKind kind) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
-    if (!isLegacy) {
+    if (kind != ProcessKind.RELEASE_0_3) {
       Path patchDirectory = directory.getPath().resolve("java.base");
       JdkPatch.writePatch(patchDirectory);
       command.addAll(DETERMINISM_OPTIONS);
@@ -107,10 +110,7 @@ final class ServiceProcess {
         .forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(
-        List.of(
-            ServiceProcessMain.class.getName(),
-            directory.getPath().toString(),
-            String.valueOf(isLegacy)));
+        List.of(ServiceProcessMain.class.getName(), directory.getPath().toString(), kind.name()));
     ProcessBuilder builder =
         new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
     List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")

@@ -14,12 +14,14 @@ import java.nio.file.Path;
 final class ServiceProcessMain {
   private ServiceProcessMain() {}
 
-  /** The arguments are the directory of the socket, and whether this is the legacy process. */
+  /** The arguments are the directory of the socket, and the {@link ProcessKind}. */
   public static void main(String[] arguments) throws IOException {
-    if (!Boolean.parseBoolean(arguments[1]) && System.identityHashCode(new Object()) != 1) {
+    ProcessKind kind = ProcessKind.valueOf(arguments[1]);
+    if (kind != ProcessKind.RELEASE_0_3 && System.identityHashCode(new Object()) != 1) {
       throw new IllegalStateException("this JVM ignores -XX:hashCode=2");
     }
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
+
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
     Runtime.getRuntime()

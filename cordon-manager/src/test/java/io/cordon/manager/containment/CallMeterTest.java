@@ -3,6 +3,7 @@ package io.cordon.manager.containment;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.management.ThreadMXBean;
+import io.cordon.execution.RuleSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -16,7 +17,7 @@ class CallMeterTest {
     try (InputStream input = CallMeter.class.getResourceAsStream("CallInstrumenter.class")) {
       bytes = input.readAllBytes();
     }
-    ClassInstrumenter instrumenter = new ClassInstrumenter(Map.of(), 1, /* isLegacy= */ false);
+    ClassInstrumenter instrumenter = new ClassInstrumenter(Map.of(), 1, RuleSet.CURRENT);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long endBytes = threads.getCurrentThreadAllocatedBytes() + (320 << 20);
     ScopedValue.CallableOp<Boolean, RuntimeException> call =
@@ -33,6 +34,7 @@ class CallMeterTest {
                 CallMeter.meterCall(
                     new ClassFailures(),
                     /* containmentVersion= */ 1,
+                    RuleSet.CURRENT,
                     /* isFirstAttempt= */ false,
                     call))
         .doesNotThrowAnyException();

@@ -4,6 +4,7 @@ import io.cordon.api.Service;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
+import io.cordon.execution.LegacyReplay;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceFailures;
 import io.cordon.execution.ServiceResolver;
@@ -59,8 +60,7 @@ public final class ExecutionPipeline {
   /**
    * Everything that executing one height needs besides the state.
    *
-   * @param needsRetry holds for a legacy height's header if the copy has signed another. The signer
-   *     can have had a cache that the first execution has only now filled.
+   * @param needsRetry holds for a legacy height's header if the copy has signed another
    */
   public record Step(
       ExecutionInput input,
@@ -68,12 +68,18 @@ public final class ExecutionPipeline {
       BatchExecutor executor,
       Predicate<ResultHeader> needsRetry) {
     public ExecutedBatch executeBatch(ObjectState state) {
-      ExecutedBatch executed = executeOnce(state);
-      return needsRetry.test(executed.header()) ? executeOnce(state) : executed;
+      ExecutedBatch executed = executeOnce(state, service);
+      if (!needsRetry.test(executed.header())) {
+        return executed;
+      }
+      int containmentVersion = input.clients().getConfig().getService().getContainmentVersion();
+      return new LegacyReplay(
+              service, containmentVersion, variant -> executeOnce(state, variant), needsRetry)
+          .findSignedExecution(executed);
     }
 
-    private ExecutedBatch executeOnce(ObjectState state) {
-      return executor.executeBatch(state, input.entry(), input.batch(), input.clients(), service);
+    private ExecutedBatch executeOnce(ObjectState state, Service variant) {
+      return executor.executeBatch(state, input.entry(), input.batch(), input.clients(), variant);
     }
   }
 

@@ -1,0 +1,124 @@
+package io.cordon.execution;
+
+import io.cordon.api.Service;
+import io.cordon.api.ServiceContext;
+import io.cordon.protocol.proto.ResultHeader;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+
+/**
+ * Searches for the execution of a {@link ServiceResolver#isLegacyHeight legacy height} that a copy
+ * has signed. Nothing recorded the caches and hashes that decided whether a call reached a limit,
+ * but the signed header shows which outcome occurred. No other header is ever preferred to the
+ * first replay's.
+ */
+public final class LegacyReplay {
+  /** Bounds the search for a header that no variant reproduces. */
+  private static final int MAX_CALL_COUNT = 16_384;
+
+  private enum Variant {
+    UNCHANGED,
+    RAISED_STEP_LIMIT,
+    STEP_LIMIT_EXCEEDED,
+    DEPTH_LIMIT_EXCEEDED
+  }
+
+  private final Service service;
+  private final int containmentVersion;
+  private final Function<Service, ExecutedBatch> execution;
+  private final Predicate<ResultHeader> contradictsSignature;
+  private int totalCallCount;
+
+  /** {@code execution} executes the height from its start state, with the given service. */
+  public LegacyReplay(
+      Service service,
+      int containmentVersion,
+      Function<Service, ExecutedBatch> execution,
+      Predicate<ResultHeader> contradictsSignature) {
+    this.service = service;
+    this.containmentVersion = containmentVersion;
+    this.execution = execution;
+    this.contradictsSignature = contradictsSignature;
+  }
+
+  /** Returns the signed execution, or {@code firstReplay} if no variant has the signed header. */
+  public ExecutedBatch findSignedExecution(ExecutedBatch firstReplay) {
+    // The first replay can have filled a cache that the signer had.
+    ExecutedBatch executed = executeVariants(_ -> Variant.UNCHANGED);
+    if (contradictsSignature.test(executed.header())) {
+      executed = executeVariants(_ -> Variant.RAISED_STEP_LIMIT);
+    }
+    Variant[] variants = Variant.values();
+    for (int variantIndex = 1; variantIndex < variants.length; variantIndex++) {
+      Variant variant = variants[variantIndex];
+      for (int index = 0; index < firstReplay.results().size() && canContinue(executed); index++) {
+        int changedIndex = index;
+        executed = executeVariants(call -> call == changedIndex ? variant : Variant.UNCHANGED);
+      }
+    }
+    return contradictsSignature.test(executed.header()) ? firstReplay : executed;
+  }
+
+  private boolean canContinue(ExecutedBatch executed) {
+    return totalCallCount < MAX_CALL_COUNT && contradictsSignature.test(executed.header());
+  }
+
+  private ExecutedBatch executeVariants(IntFunction<Variant> variantByCallIndex) {
+    return execution.apply(new VariedService(variantByCallIndex));
+  }
+
+  private final class VariedService implements CachingService {
+    private final IntFunction<Variant> variantByCallIndex;
+    private int callIndex;
+
+    VariedService(IntFunction<Variant> variantByCallIndex) {
+      this.variantByCallIndex = variantByCallIndex;
+    }
+
+    @Override
+    public String getName() {
+      return service.getName();
+    }
+
+    @Override
+    public OptionalLong getRetentionMs(Map<String, String> settings) {
+      return service.getRetentionMs(settings);
+    }
+
+    @Override
+    public byte[] execute(ServiceContext context, byte[] payload) {
+      return executeWithRetry(context, payload, _ -> false);
+    }
+
+    @Override
+    public byte[] executeWithRetry(
+        ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
+      totalCallCount++;
+      Variant variant = variantByCallIndex.apply(callIndex++);
+      if (variant == Variant.STEP_LIMIT_EXCEEDED || variant == Variant.DEPTH_LIMIT_EXCEEDED) {
+        throwLimitFailure(context, variant == Variant.DEPTH_LIMIT_EXCEEDED);
+      }
+      if (!(service instanceof CachingService jarService)) {
+        return service.execute(context, payload);
+      }
+      return (variant == Variant.RAISED_STEP_LIMIT ? jarService.raiseStepLimit() : jarService)
+          .executeWithRetry(context, payload, prepareRetry);
+    }
+
+    /** Each of these failures has a fixed charge, wherever the call was when it occurred. */
+    private void throwLimitFailure(ServiceContext context, boolean isDepthLimit) {
+      Error error =
+          isDepthLimit ? new StackOverflowError() : new Error("the call exceeded the step limit");
+      if (containmentVersion > 0) {
+        throw new LimitExceededException(error);
+      }
+      if (!isDepthLimit) {
+        context.chargeBudget(Long.MAX_VALUE);
+      }
+      throw error;
+    }
+  }
+}

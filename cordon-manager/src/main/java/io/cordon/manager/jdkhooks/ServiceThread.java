@@ -1,0 +1,33 @@
+package io.cordon.manager.jdkhooks;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that runs a jar's code. It holds the state of the JDK's hooks, because a thread-local
+ * value would itself create a weak reference.
+ */
+public final class ServiceThread extends Thread {
+  private final List<@Nullable Object> referents = new ArrayList<>();
+
+  public ServiceThread(Runnable task, long stackBytes) {
+    super(null, task, "cordon-service", stackBytes, /* inheritInheritableThreadLocals= */ false);
+    setDaemon(true);
+  }
+
+  /**
+   * Keeps the referent of a new weak, soft or phantom reference until {@link #releaseReferents}.
+   */
+  public static void retainReferent(@Nullable Object referent) {
+    if (currentThread() instanceof ServiceThread thread) {
+      thread.referents.add(referent);
+    }
+  }
+
+  public static void releaseReferents() {
+    if (currentThread() instanceof ServiceThread thread) {
+      thread.referents.clear();
+    }
+  }
+}
