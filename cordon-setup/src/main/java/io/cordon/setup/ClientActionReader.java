@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.proto.RotateClientKey;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class ClientActionReader {
   private final @Nullable ClientKeyDirectory keyDirectory;
   private final Map<String, Client> clientsByName = new HashMap<>();
   private final Map<String, OperatorAction.Builder> enrolmentsByName = new HashMap<>();
+  private final Map<String, RotateClientKey.Builder> rotationsByName = new HashMap<>();
   private final Set<ByteString> usedKeys = new HashSet<>();
 
   ClientActionReader(
@@ -96,9 +98,9 @@ final class ClientActionReader {
           .setPublicKey(checkUnused(entry, entry.getField("public_key").getPublicKey()));
     }
     indexClient(client.build());
-    change
-        .addActionsBuilder()
-        .getRotateClientKeyBuilder()
+    RotateClientKey.Builder rotation = change.addActionsBuilder().getRotateClientKeyBuilder();
+    rotationsByName.put(client.getName(), rotation);
+    rotation
         .setClient(client)
         .setOverlapSeconds(
             entry.getInteger("overlap_seconds", 0, Integer.MAX_VALUE, DEFAULT_OVERLAP_SECONDS));
@@ -108,11 +110,17 @@ final class ClientActionReader {
     appendClient(clearPreviousKey(findClient(entry).toBuilder()).setRevoked(true).build());
   }
 
-  /** A new client has no id yet, so a later action on it amends its enrolment. */
+  /**
+   * The log derives a new client's id and the end of an overlap, so a later action that keeps them
+   * amends the enrolment or the rotation.
+   */
   private void appendClient(Client client) {
     indexClient(client);
     if (enrolmentsByName.get(client.getName()) instanceof OperatorAction.Builder enrolment) {
       enrolment.setEnrolClient(client);
+    } else if (!client.getPreviousPublicKey().isEmpty()
+        && rotationsByName.get(client.getName()) instanceof RotateClientKey.Builder rotation) {
+      rotation.setClient(client);
     } else {
       change.addActionsBuilder().setPutClient(client);
     }

@@ -77,7 +77,7 @@ public final class SpecReader {
   private void readObjects() throws InvalidFileException {
     SpecValue name = root.findField("name");
     spec.name = name == null ? spec.name : name.getIdentifier();
-    SpecValue seed = root.findField("seed");
+    SpecValue seed = root.getFields().get("seed");
     spec.seed = seed == null ? spec.seed : seed.getText();
     spec.objectCount = root.getField("objects").getInteger(1, Limits.MAX_OBJECTS);
     spec.replicaCounts = new ArrayList<>();

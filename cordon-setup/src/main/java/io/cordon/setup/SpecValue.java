@@ -112,10 +112,16 @@ record SpecValue(
     }
   }
 
-  /** Returns null if the key is absent or its value is blank. */
+  /**
+   * Returns null if the key is absent, as it is for a blank CSV cell. A blank YAML value is an
+   * error, because an unset template variable must not select the meaning of an absent key.
+   */
   @Nullable SpecValue findField(String key) throws InvalidFileException {
     SpecValue field = getFields().get(key);
-    return field == null || "".equals(field.text()) ? null : field;
+    if (field != null && "".equals(field.text())) {
+      throw field.createError(key + " is blank; give a value or remove it");
+    }
+    return field;
   }
 
   SpecValue getField(String key) throws InvalidFileException {

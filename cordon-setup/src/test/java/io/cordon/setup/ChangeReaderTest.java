@@ -21,6 +21,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeReaderTest {
   private static final String KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo=";
@@ -47,6 +49,34 @@ class ChangeReaderTest {
     assertThat(change.getSequence()).isEqualTo(3);
     assertThat(change.getActions(0).getPutClient())
         .isEqualTo(genesis.getClients(1).toBuilder().setRateLimit(7).build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update_client: {name: client-0001, public_key: ''}",
+        "update_client: {name: client-0001, public_key: }",
+        "update_client: {name: client-0001, roles: ' '}",
+        "rotate_client_key: {name: client-0001, public_key: '', overlap_seconds: 9}",
+        "set_operators: {threshold: 1, public_keys: ''}"
+      })
+  void aBlankValueIsNotReadAsAnAbsentKey(String action) {
+    assertThatThrownBy(() -> readChange("\n- " + action))
+        .hasMessageMatching(".*line 2: \\w+ is blank.*");
+  }
+
+  @Test
+  void anUpdateAfterARotationKeepsItsOverlap() throws IOException {
+    OperatorChange change =
+        readChange(
+            "- rotate_client_key: {name: client-0001, public_key: "
+                + KEY
+                + "}\n- update_client: {name: client-0001, rate_limit: 7}");
+
+    assertThat(change.getActionsList()).hasSize(1);
+    assertThat(change.getActions(0).getRotateClientKey().getClient())
+        .extracting(Client::getRateLimit, Client::getPreviousPublicKey)
+        .containsExactly(7, genesis.getClients(1).getPublicKey());
   }
 
   @Test
