@@ -10,7 +10,7 @@
 A mandatory option would have broken the documented installation. A flag inside the key file would return with every saved copy of the key.
 
 **Cost.** A key from 0.2.0's `keygen`, or one that was moved without its marker, needs `init-host --first-start`. Keys of clients and operators get a marker that nothing reads.
-**Limit.** Restoring the marker, or an unused copy of the directory, still hides the loss, as any old disk does.
+**Limit.** Restoring an unused copy of the directory still hides the loss, as any old disk does. [A leftover marker](leftover-key-marker.md) did too.
 
 **Tests.** `InitHostTest.onlyTheFirstDirectoryOfANewKeyIsAFirstStart` and `DataDirectoryTest.anInterruptedStartReportsTheLossAgain` failed without the fixes. The helper of `DataDirectoryTest` now
 acknowledges a loss, as a manager does. The finders' three reproduction scripts pass at bce0f564.

@@ -28,7 +28,7 @@ final class InitHostCommand implements Callable<Integer> {
   @Option(
       names = "--first-start",
       description =
-          "State that the key has never run a manager of this cluster. It is implied while the FILE.unused that keygen wrote exists. Never use it to rebuild a host.")
+          "State that the key has never run a manager of this cluster. It is implied while the key and its FILE.unused are as keygen wrote them. Never use it to rebuild a host.")
   boolean firstStart;
 
   @Mixin OutputDirectoryOptions destination;
@@ -44,7 +44,7 @@ final class InitHostCommand implements Callable<Integer> {
         new ArrayList<>(List.of("Wrote " + outputDirectory + " for host " + host.name() + "."));
     if (!host.isFirstStart()) {
       lines.add(
-          "The host starts as one that has lost its disk, because keygen's %s is missing. If the key has never run a manager of this cluster, write the directory again with --first-start."
+          "The host starts as one that has lost its disk, because keygen's %s is missing, or the key file has been moved, copied or changed since. If the key has never run a manager of this cluster, write the directory again with --first-start."
               .formatted(host.markerFile()));
     }
     output.printReport(

@@ -15,28 +15,39 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitHostTest {
   @TempDir private Path directory;
 
   @Test
   void onlyTheFirstDirectoryOfANewKeyIsAFirstStart() throws IOException {
-    String publicKey =
-        runCommand("keygen --output %s/host.key", directory).assertExitCode(0).output().strip();
-    Path spec =
-        Files.writeString(
-            directory.resolve("spec.yaml"),
-            "{objects: 1, replicas: 1, domains: [{name: a, hosts: [{name: h, address: 127.0.0.1, port: %d, public_key: '%s'}]}]}"
-                .formatted(findUnusedPort(), publicKey));
-    runCommand("init --spec %s --output %s/cluster", spec, directory).assertExitCode(0);
-    Path genesis = directory.resolve("cluster/genesis.json");
+    Path genesis = initializeCluster();
 
     assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
     assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
     assertThat(initializeHost(genesis, "forced", " --first-start").resolve("data/first-start"))
         .exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart(boolean returnsAsCopy)
+      throws IOException {
+    Path genesis = initializeCluster();
+    Path key = directory.resolve("host.key");
+    Path installedKey = Files.move(key, directory.resolve("cluster/hosts/h/host.key"));
+    if (returnsAsCopy) {
+      Files.copy(installedKey, key, StandardCopyOption.COPY_ATTRIBUTES);
+    } else {
+      Files.move(installedKey, key);
+    }
+
+    assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
   }
 
   @Test
@@ -56,6 +67,18 @@ class InitHostTest {
 
     assertThat(HostDirectory.readDirectory(host).getConfig().port()).isEqualTo(4_321);
     assertThat(host.resolve(EpochFile.FILE_NAME)).exists();
+  }
+
+  private Path initializeCluster() throws IOException {
+    String publicKey =
+        runCommand("keygen --output %s/host.key", directory).assertExitCode(0).output().strip();
+    Path spec =
+        Files.writeString(
+            directory.resolve("spec.yaml"),
+            "{objects: 1, replicas: 1, domains: [{name: a, hosts: [{name: h, address: 127.0.0.1, port: %d, public_key: '%s'}]}]}"
+                .formatted(findUnusedPort(), publicKey));
+    runCommand("init --spec %s --output %s/cluster", spec, directory).assertExitCode(0);
+    return directory.resolve("cluster/genesis.json");
   }
 
   private Path initializeHost(Path genesis, String name, String options) {

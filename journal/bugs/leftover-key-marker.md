@@ -1,0 +1,15 @@
+# A key's leftover marker hid a lost disk
+
+**Found by** a model, on real processes. Hosts moved their keys into the directories from `init`, as the manual allows, which left `host.key.unused` behind. After three of four had lost those directories and put their saved keys back, `init-host` declared a first start, and a registered prescription got a certified `NOT_FOUND`.
+
+**Cause.** The marker named only the public key, and only `init-host` deletes it.
+
+**Fix.** It also names the key file's inode and change time. A move, a copy or a restore voids it, also one that restores the marker. A marker of an earlier release is void, because those are the ones that were left behind.
+
+**Rejected.** The inode and the birth time survive a move there and back. Asking the cluster fails when it matters: it is down.
+
+**What remains.** An operator who copies the key into the directory, where the manual says to move it, keeps an untouched key with a valid marker.
+
+**Test.** `InitHostTest.aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart` failed without the fix. The finder's script passes.
+
+**Cost.** A key that an earlier release generated, or whose file was moved or given another owner, needs `init-host --first-start` for its first start.
