@@ -15,6 +15,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.FeedCursorRecord;
@@ -64,7 +65,7 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
 
   /** Returns whether the directory has an archive's manifest or one of its subdirectories. */
   public boolean isPresent() throws IOException {
-    return Files.exists(getManifestFile()) || findFirstSegment().isPresent();
+    return FileChecks.isPresent(getManifestFile()) || findFirstSegment().isPresent();
   }
 
   Path getManifestFile() {
@@ -75,9 +76,21 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
     return Decryption.NONE.resolvePath(getNumberedFile(number, ".changes"));
   }
 
+  /** Returns the first number in the subdirectory of segment {@code number}. */
+  static long getSubdirectoryStart(long number) {
+    return Math.max(1, number - number % SEGMENTS_PER_DIRECTORY);
+  }
+
+  /** Checks that the subdirectory of segment {@code lastNumber} has every segment up to it. */
+  void checkLastSubdirectory(long lastNumber) throws InvalidFileException {
+    for (long number = getSubdirectoryStart(lastNumber); number <= lastNumber; number++) {
+      checkPresent(getSegmentFile(number));
+    }
+  }
+
   /** Returns the number of the oldest segment that has not been deleted. */
   OptionalLong findFirstSegment() throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileChecks.isDirectory(directory)) {
       return OptionalLong.empty();
     }
     try (Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
@@ -190,11 +203,15 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
     }
   }
 
-  private static void readMessages(Path file, Decryption decryption, MessageHandler handler)
-      throws IOException {
-    if (!Files.isRegularFile(file)) {
+  private static void checkPresent(Path file) throws InvalidFileException {
+    if (!FileChecks.isRegularFile(file)) {
       throw new InvalidFileException(file, "does not exist, so the archive is incomplete");
     }
+  }
+
+  private static void readMessages(Path file, Decryption decryption, MessageHandler handler)
+      throws IOException {
+    checkPresent(file);
     try (InputStream input = decryption.openFile(file);
         Inflater inflater = new Inflater()) {
       InputStream data =

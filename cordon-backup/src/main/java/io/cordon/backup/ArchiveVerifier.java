@@ -38,7 +38,10 @@ public final class ArchiveVerifier {
     cursors = new TreeMap<>(startCursors);
   }
 
-  /** Verifies the changes of {@code objects}, from the oldest segment that has not been deleted. */
+  /**
+   * Verifies the changes of {@code objects}, from the oldest subdirectory that has not been
+   * deleted.
+   */
   public static FeedSummary verifyArchive(
       ArchiveFiles files,
       List<Integer> objects,
@@ -51,7 +54,8 @@ public final class ArchiveVerifier {
       return new FeedSummary(0, end.getCompleteUntilMs());
     }
     long firstNumber =
-        Math.min(files.findFirstSegment().orElse(Long.MAX_VALUE), end.segmentCount());
+        ArchiveFiles.getSubdirectoryStart(
+            Math.min(files.findFirstSegment().orElse(Long.MAX_VALUE), end.segmentCount()));
     FeedCursor start = files.readSegment(firstNumber, decryption, _ -> {});
     Map<Integer, ObjectCursor> cursors =
         objects.stream().collect(Collectors.toMap(object -> object, start.objects()::get));

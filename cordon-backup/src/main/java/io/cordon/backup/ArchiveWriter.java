@@ -13,15 +13,11 @@ import io.cordon.client.changefeed.FeedCursor;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
-import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,16 +66,7 @@ public final class ArchiveWriter {
   public FeedSummary updateArchive(
       @Nullable BackupDirectory backups, long sinceMs, FeedOptions options)
       throws IOException, InterruptedException {
-    Path directory =
-        DurableFiles.createDirectories(
-            files.directory(),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    try (FileChannel lock =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException("another 'cordon archive' is writing to " + directory);
-      }
+    try (ArchiveLock lock = new ArchiveLock(files.directory())) {
       FeedCursor cursor = findStart(backups, sinceMs);
       manifest.setFormatVersion(ArchiveFiles.FORMAT_VERSION).setCursor(cursor.toRecord());
       RetriedCalls calls = new RetriedCalls(options.timeoutMs(), progress);
@@ -94,19 +81,19 @@ public final class ArchiveWriter {
           if (pendingByteCount >= MAX_SEGMENT_BYTES
               || BackupDownloader.hasElapsed(lastCommitNs, COMMIT_INTERVAL_MS)) {
             lastCommitNs = System.nanoTime();
-            commitWhileReading(cursor);
+            commitWhileReading(lock, cursor);
           }
           timer.reportFeed(feed, options.follow(), changeCount, cursor.getWatermarkMs());
         }
         provenState = calls.callUntilSuccess(() -> refreshStateProof(options.timeoutMs()));
       } catch (FeedException e) {
-        commitWhileReading(cursor);
+        commitWhileReading(lock, cursor);
         throw e.isCursorUnusable() && files.isPresent()
             ? new IOException(
                 e.getMessage() + ". The archive ends here; continue in a new --output directory", e)
             : e;
       }
-      commitPending(cursor);
+      commitPending(lock, cursor);
       return new FeedSummary(changeCount, cursor.getWatermarkMs());
     }
   }
@@ -135,7 +122,8 @@ public final class ArchiveWriter {
   }
 
   /** The last blocks of a cluster that has failed are saved too, with the clients last known. */
-  private void commitWhileReading(FeedCursor cursor) throws IOException, InterruptedException {
+  private void commitWhileReading(ArchiveLock lock, FeedCursor cursor)
+      throws IOException, InterruptedException {
     if (pendingBlocks.isEmpty() && pendingHeads.isEmpty()) {
       return;
     }
@@ -144,10 +132,12 @@ public final class ArchiveWriter {
     } catch (IOException e) {
       progress.accept("warning: cannot fetch the current clients: " + e.getMessage());
     }
-    commitPending(cursor);
+    commitPending(lock, cursor);
   }
 
-  private void commitPending(FeedCursor cursor) throws IOException {
+  /** Writing creates missing directories, so the archive is checked before and after it. */
+  private void commitPending(ArchiveLock lock, FeedCursor cursor) throws IOException {
+    checkArchive(lock);
     if (!pendingBlocks.isEmpty()) {
       if (manifest.getSegmentCount() == 0) {
         // A segment without any manifest would look like a damaged archive.
@@ -173,6 +163,17 @@ public final class ArchiveWriter {
     pendingHeads.values().removeIf(receipt -> receipt.state().getRoster().getEpoch() <= epoch);
     files.writeManifest(
         manifest.setCursor(cursor.toRecord()).clearHeads().addAllHeads(heads.values()).build());
+    lock.checkAttached();
+  }
+
+  private void checkArchive(ArchiveLock lock) throws IOException {
+    lock.checkAttached();
+    try {
+      files.checkLastSubdirectory(manifest.getSegmentCount());
+    } catch (InvalidFileException e) {
+      throw new IOException(
+          e.getMessage() + ". Put the file back, or take a backup and start a new archive", e);
+    }
   }
 
   /** Returns a state that is no newer than the manifest's proof. */

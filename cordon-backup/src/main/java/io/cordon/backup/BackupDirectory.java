@@ -9,6 +9,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.files.DurableFiles;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.StateProof;
@@ -71,14 +72,14 @@ public record BackupDirectory(
   }
 
   /** Returns this backup without {@code objects}, none of which may have a proof file. */
-  public BackupDirectory omitObjects(List<Integer> objects) {
+  public BackupDirectory omitObjects(List<Integer> objects) throws InvalidFileException {
     for (int object : objects) {
       if (!cluster.isKnownObject(object)) {
         throw new IllegalArgumentException(
             "--lost-object is %d, expected 0 to %d"
                 .formatted(object, cluster.getObjectCount() - 1));
       }
-      if (Files.exists(proofs.getObjectFile(object))) {
+      if (FileChecks.isPresent(proofs.getObjectFile(object))) {
         throw new IllegalArgumentException(
             "%s exists, so object %d is not lost; if its files are damaged, move them out of the backup"
                 .formatted(proofs.getObjectFile(object), object));
@@ -184,7 +185,7 @@ public record BackupDirectory(
 
   private @Nullable UncertifiedState readUncertifiedState(int object) throws IOException {
     Path file = getUncertifiedFile(object);
-    if (!Files.exists(file)) {
+    if (!FileChecks.isPresent(file)) {
       return null;
     }
     UncertifiedState state;

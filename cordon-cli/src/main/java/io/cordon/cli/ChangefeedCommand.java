@@ -11,6 +11,7 @@ import io.cordon.operations.feed.FeedPrinter;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.files.FileChecks;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,9 +89,11 @@ final class ChangefeedCommand implements Callable<Integer> {
               this::printProgress);
       printer.checkClientNames(client, calls);
       FeedCursor start = findStart(client.getCluster());
+      PrintWriter writer = command.commandLine().getOut();
       try (ChangeFeed feed =
               ChangeFeed.open(client, key, start, followOptions.createFeedOptions());
-          ChangeOutput output = new ChangeOutput(command.commandLine().getOut(), cursorFile)) {
+          ChangeOutput output =
+              new ChangeOutput(writer, writer instanceof StandardOutputWriter, cursorFile)) {
         printer.printFeed(feed, start, output, followOptions.follow);
       }
     }

@@ -6,9 +6,7 @@ import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.StandardOutput;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -117,7 +115,7 @@ public final class CordonCommand {
     CommandLine commandLine = new CommandLine(new CordonCommand());
     (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
     return commandLine
-        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setOut(new StandardOutputWriter())
         .setExpandAtFiles(false)
         .setExecutionStrategy(CordonCommand::executeCommand)
         .setExecutionExceptionHandler(CordonCommand::handleException);

@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.backup.BackupDirectory;
+import io.cordon.protocol.files.InvalidFileException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -14,7 +15,7 @@ final class LostObjectOptions {
       description = "Accept the loss of all data of these objects, which the backup lacks.")
   private List<Integer> lostObjects = new ArrayList<>();
 
-  BackupDirectory omitLostObjects(BackupDirectory backup) {
+  BackupDirectory omitLostObjects(BackupDirectory backup) throws InvalidFileException {
     return backup.omitObjects(lostObjects);
   }
 }

@@ -2,9 +2,9 @@ package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.KeyFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,7 +35,7 @@ public final class ClientKeyDirectory {
   ByteString readOrGenerateKey(String clientName) throws IOException {
     Path file = directory.resolve(clientName + ".key");
     KeyFile key =
-        Files.exists(file)
+        FileChecks.isPresent(file)
             ? KeyFile.readKey(file)
             : newKeys.computeIfAbsent(file, _ -> new KeyFile(Ed25519.generatePrivateKey()));
     return Ed25519.INSTANCE.derivePublicKey(key.privateKey());

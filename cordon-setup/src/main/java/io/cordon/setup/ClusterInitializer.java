@@ -2,6 +2,7 @@ package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
 import io.cordon.manager.HostDirectory;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
@@ -78,7 +79,7 @@ public final class ClusterInitializer {
 
   /** Refuses a path that holds anything, so that no key or data is ever overwritten. */
   public static void checkEmptyDirectory(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
+    if (!FileChecks.isPresent(directory)) {
       return;
     }
     if (!Files.isDirectory(directory)) {

@@ -9,12 +9,12 @@ import java.lang.invoke.MethodHandle;
 import java.util.Optional;
 
 /** Links the system calls that the JDK does not offer. */
-final class Libc {
+public final class Libc {
   private Libc() {}
 
   /** Returns the function {@code name}, whose result is an int, if the C library has it. */
   @SuppressWarnings("restricted")
-  static Optional<MethodHandle> findFunction(String name, MemoryLayout... parameters) {
+  public static Optional<MethodHandle> findFunction(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker
         .defaultLookup()

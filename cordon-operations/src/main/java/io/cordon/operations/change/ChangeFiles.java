@@ -9,6 +9,7 @@ import io.cordon.operations.Report;
 import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.ChangeFile;
@@ -17,7 +18,6 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.setup.ChangeParts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -114,7 +114,7 @@ public final class ChangeFiles {
   }
 
   public static void checkAbsent(Path file) throws InvalidFileException {
-    if (Files.exists(file)) {
+    if (FileChecks.isPresent(file)) {
       throw new InvalidFileException(file, "already exists");
     }
   }

@@ -7,7 +7,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.FeedCursorRecord;
-import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,28 +16,45 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes lines, and now and then the cursor after them, so a kill can repeat lines but never lose
- * one. An exit, SIGTERM and SIGINT store the last cursor, and so repeat none.
+ * Writes lines, and now and then the cursor after those that the {@link LineSink} has delivered, so
+ * a kill can repeat lines but never lose one. An exit, SIGTERM and SIGINT wait for the delivery of
+ * all lines, and so repeat none.
  */
 public final class ChangeOutput implements AutoCloseable {
   private static final long MAX_CURSOR_BYTES = 4 << 20;
-  private static final long SHUTDOWN_TIMEOUT_MS = 5_000;
+  private static final long SHUTDOWN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
 
   /** Its syncs delay those of every other process on the disk. */
   private static final long MAX_CURSOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private final PrintWriter output;
+  // S_IFMT and its values.
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int FIFO_TYPE = 0x1000;
+  private static final int REGULAR_TYPE = 0x8000;
+  private static final int SOCKET_TYPE = 0xC000;
+
+  private final LineSink sink;
   private final @Nullable Path cursorFile;
   private final Semaphore writePermit = new Semaphore(1, /* fair= */ true);
   private final Thread shutdownHook = new Thread(this::finishOnSignal);
-  private @Nullable FeedCursor unstoredCursor;
+  private @Nullable FeedCursor storedCursor;
   private long nextStoreNs = System.nanoTime();
 
   /** It starts short, so that a process that is killed early still advances. */
   private long cursorIntervalNs = TimeUnit.MILLISECONDS.toNanos(250);
 
-  public ChangeOutput(PrintWriter output, @Nullable Path cursorFile) {
-    this.output = output;
+  /** {@code isStandardOutput} says whether {@code output} writes to this process's descriptor 1. */
+  public ChangeOutput(PrintWriter output, boolean isStandardOutput, @Nullable Path cursorFile)
+      throws IOException {
+    int fileType =
+        isStandardOutput && cursorFile != null
+            ? (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK
+            : 0;
+    sink =
+        fileType == FIFO_TYPE || fileType == SOCKET_TYPE
+            ? new PipeSink(
+                output, new StandardOutputPipe(fileType == SOCKET_TYPE), System::nanoTime)
+            : new DirectSink(output, fileType == REGULAR_TYPE);
     this.cursorFile = cursorFile;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
@@ -46,13 +62,11 @@ public final class ChangeOutput implements AutoCloseable {
   void writePage(String lines, FeedCursor cursor) throws IOException, InterruptedException {
     writePermit.acquire();
     try {
-      output.print(lines);
-      if (output.checkError()) {
-        throw new IOException("stopped after a write error");
-      }
-      unstoredCursor = cursor;
+      sink.writeLines(lines, cursor);
       if (System.nanoTime() - nextStoreNs >= 0) {
-        storeCursor();
+        storeCursor(sink.findDeliveredCursor());
+        nextStoreNs = System.nanoTime() + cursorIntervalNs;
+        cursorIntervalNs = Math.min(2 * cursorIntervalNs, MAX_CURSOR_INTERVAL_NS);
       }
     } finally {
       writePermit.release();
@@ -76,7 +90,7 @@ public final class ChangeOutput implements AutoCloseable {
   public void close() throws IOException {
     writePermit.acquireUninterruptibly();
     try {
-      storeCursor();
+      storeCursor(sink.awaitDelivery(Long.MAX_VALUE));
     } finally {
       writePermit.release();
       removeShutdownHook();
@@ -91,26 +105,23 @@ public final class ChangeOutput implements AutoCloseable {
     }
   }
 
-  private void storeCursor() throws IOException {
-    if (cursorFile != null && unstoredCursor instanceof FeedCursor cursor) {
-      unstoredCursor = null;
-      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
-        FileDescriptor.out.sync();
-      }
+  private void storeCursor(@Nullable FeedCursor cursor) throws IOException {
+    if (cursorFile != null && cursor != null && !cursor.equals(storedCursor)) {
       JsonFiles.writeMessage(cursorFile, cursor.toRecord(), "rw-------");
-      nextStoreNs = System.nanoTime() + cursorIntervalNs;
-      cursorIntervalNs = Math.min(2 * cursorIntervalNs, MAX_CURSOR_INTERVAL_NS);
+      storedCursor = cursor;
     }
   }
 
   /** Keeps the permit, so that no line follows the cursor. */
   private void finishOnSignal() {
+    long deadlineNs = System.nanoTime() + SHUTDOWN_TIMEOUT_NS;
     try {
-      if (writePermit.tryAcquire(SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
-        storeCursor();
+      if (!writePermit.tryAcquire(SHUTDOWN_TIMEOUT_NS, TimeUnit.NANOSECONDS)) {
+        throw new IOException("standard output is blocked");
       }
+      storeCursor(sink.awaitDelivery(deadlineNs - System.nanoTime()));
     } catch (IOException | InterruptedException e) {
-      System.err.println("error: the cursor was not stored: " + e);
+      System.err.println("error: the last cursor was not stored: " + e.getMessage());
     }
   }
 }

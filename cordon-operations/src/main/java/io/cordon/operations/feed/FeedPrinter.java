@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.Genesis;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Prints the selected changes of a feed as JSON Lines. */
 public final class FeedPrinter {
   private static final long PAGE_WAIT_MS = 50;
+
+  /** A signal ends the output between two writes, so a write must be short for a slow reader. */
+  private static final int MAX_WRITE_CHARACTERS = 32 << 10;
 
   /** Both log times are inclusive. Empty {@code clientNames} select every client. */
   public record Filter(List<String> clientNames, long sinceMs, long untilMs) {}
@@ -87,24 +91,34 @@ public final class FeedPrinter {
 
         for (ChangeBlock block : range.blocks()) {
           if (block.getLogTimeMs() <= filter.untilMs()) {
+            if (lines.length() >= MAX_WRITE_CHARACTERS) {
+              cursors.set(range.object(), createCursorBefore(block, block.getLogTimeMs() - 1));
+              output.writePage(lines.toString(), new FeedCursor(start.clusterId(), cursors));
+              lines.setLength(0);
+            }
             formatBlock(feed, block, lines);
           } else if (stoppedObjects.add(range.object())) {
-            cursors.set(
-                range.object(),
-                new ObjectCursor(
-                    block.getSequence() - 1, block.getPreviousDigests(0), filter.untilMs()));
+            cursors.set(range.object(), createCursorBefore(block, filter.untilMs()));
           }
         }
         if (!stoppedObjects.contains(range.object())) {
           cursors.set(range.object(), range.end());
         }
       }
-      if (!page.ranges().isEmpty()) {
-        output.writePage(lines.toString(), new FeedCursor(start.clusterId(), cursors));
-      }
+      output.writePage(lines.toString(), new FeedCursor(start.clusterId(), cursors));
       watermarkMs = page.cursor().getWatermarkMs();
       timer.reportFeed(feed, follows, changeCount, watermarkMs);
     }
+    if (filter.untilMs() != Long.MAX_VALUE && watermarkMs < filter.untilMs()) {
+      throw new IOException(
+          "--until is %s, but the changes are complete only until %s; run it again later, or add --follow"
+              .formatted(
+                  Instant.ofEpochMilli(filter.untilMs()), Instant.ofEpochMilli(watermarkMs)));
+    }
+  }
+
+  private static ObjectCursor createCursorBefore(ChangeBlock block, long watermarkMs) {
+    return new ObjectCursor(block.getSequence() - 1, block.getPreviousDigests(0), watermarkMs);
   }
 
   private void warnOfEarlierData(ChangeRange range) {

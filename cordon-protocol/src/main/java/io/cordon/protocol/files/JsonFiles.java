@@ -37,12 +37,21 @@ public final class JsonFiles {
   }
 
   /**
-   * Creates or replaces {@code file} atomically and durably.
+   * Creates or replaces {@code file} atomically and durably. For a symbolic link, it writes the
+   * target.
    *
    * @param permissions POSIX permissions such as {@code rw-r--r--}
    */
   public static void writeMessage(Path file, Message message, String permissions)
       throws IOException {
+    if (Files.isSymbolicLink(file)) {
+      Path target =
+          FileChecks.isPresent(file)
+              ? file.toRealPath()
+              : file.resolveSibling(Files.readSymbolicLink(file));
+      writeMessage(target, message, permissions);
+      return;
+    }
     Path directory =
         DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
     Path temporaryFile = Files.createTempFile(directory, ".cordon", ".tmp");

@@ -1,0 +1,46 @@
+package io.cordon.operations.feed;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.cordon.storage.Libc;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** The pipe or socket that is this process's standard output. */
+final class StandardOutputPipe implements PipeSink.Pipe {
+  private static final int DESCRIPTOR = 1;
+  private static final MethodHandle POLL =
+      Libc.findFunction("poll", ADDRESS, JAVA_LONG, JAVA_INT).orElseThrow();
+
+  /** Its {@code available} is FIONREAD, which Linux answers on both ends of a pipe. */
+  private final FileInputStream unreadBytes = new FileInputStream(FileDescriptor.out);
+
+  private final boolean isSocket;
+
+  StandardOutputPipe(boolean isSocket) {
+    this.isSocket = isSocket;
+  }
+
+  /** On a socket, FIONREAD would count the bytes of the other direction. */
+  @Override
+  public boolean isEmpty() throws IOException {
+    return isSocket || unreadBytes.available() == 0;
+  }
+
+  @Override
+  public boolean awaitClosure(int timeoutMs) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      // A pollfd without events reports only POLLERR and POLLHUP.
+      MemorySegment request = arena.allocateFrom(JAVA_INT, DESCRIPTOR, 0);
+      return (int) POLL.invokeExact(request, 1L, timeoutMs) > 0;
+    } catch (Throwable e) {
+      throw new IOException("cannot poll standard output", e);
+    }
+  }
+}

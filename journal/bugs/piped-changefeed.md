@@ -1,0 +1,28 @@
+# The cursor of `changefeed` passed lines that nobody had received
+
+**Found by** models, on real processes.
+
+| trigger | effect | cause | fix |
+|---|---|---|---|
+| `changefeed --cursor F \| reader`, and both crash | 85 of 100 changes were never delivered | A write to a pipe counted as delivery | `PipeSink` |
+| SIGTERM with a slow reader | 1,680 lines were repeated, after a partial one | A whole page was one write, and the signal waited 5 s for it | Writes of 32 KiB, a wait of 20 s, and a message if that fails |
+| `--cursor` names a symbolic link | Each deployment repeated every line | The rename replaced the link | `JsonFiles` writes the target |
+| `--until` in the future | Exit status 0 for an incomplete interval | Nothing compared it with the watermark | Exit status 1 |
+
+**Options for the pipe,** compared on paper.
+
+| option | verdict |
+|---|---|
+| A warning | Loses the same lines |
+| Refuse `--cursor` with a pipe | The only way to exclude every loss, but it breaks each program that captures the output, which is the common use |
+| Store only what has left the pipe | A reader's own buffer, 8 KiB in Python, and each later stage of a pipeline still lose theirs |
+| Store only at the end | After a crash, a follower's cursor would be older than the history |
+| Stay 1 MiB or 10 minutes behind, and catch up at an orderly end | **Chosen** |
+
+The last newline of a write is sent only when the pipe is empty. A sequential reader takes it with a further read, which shows that it has processed the earlier lines. A reader that closes its end first makes the command exit 1.
+
+**What remains.** A reader that takes the last line, or a later stage that holds lines, and fails after the command has ended. No writer can see that: until the writer's exit, such a run equals one in which the reader succeeds, and there the cursor must advance, or every run would repeat all lines. Only the caller knows the pipeline's status, so the manual shows how to commit the cursor on it.
+
+**Tests.** `PipeSinkTest`. In `ConsumerFaultIT`, `linesThatAPipesReaderHadNotProcessedAreRepeated`, `sigtermRepeatsNoLineForASlowReader`, `aLinkedCursorAdvancesItsTarget` and `anIntervalThatHasNotEndedIsAnError` failed without the fixes. The finders' four scripts pass.
+
+**Cost.** With a pipe, a crash repeats up to 1 MiB or 10 minutes of lines instead of 5 s, and an exit takes 250 ms longer. A caller that waits for the exit before it reads the pipe now waits for ever, as it did with over 64 KiB.
