@@ -51,8 +51,8 @@ public final class BlockRecords {
         .equals(record.getBlock().getHeader().getContentDigest())) {
       throw new InvalidMessageException("block content does not match its header");
     }
-    ContentExcerpt content = Messages.parseMessage(ContentExcerpt.parser(), record.getContent());
-    PayloadExcerpt payload = Messages.parseMessage(PayloadExcerpt.parser(), content.getPayload());
+    ContentExcerpt content = Messages.parseReleased(ContentExcerpt.parser(), record.getContent());
+    PayloadExcerpt payload = Messages.parseReleased(PayloadExcerpt.parser(), content.getPayload());
     boolean included =
         switch (record.getKindCase()) {
           case REPORT -> payload.getCheckpointReportsList().contains(record.getReport());

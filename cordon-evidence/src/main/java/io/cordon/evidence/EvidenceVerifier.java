@@ -81,7 +81,7 @@ public final class EvidenceVerifier {
   public static Evidence parseEvidence(ByteString bytes) throws InvalidMessageException {
     EvidenceLimits.checkLimit("evidence size", bytes.size(), EvidenceLimits.MAX_EVIDENCE_BYTES);
     Evidence evidence =
-        Messages.parseMessage(
+        Messages.parseReleased(
             Evidence.parser(), bytes, EvidenceLimits.getObjectLimit(bytes.size()));
     Messages.checkCanonical(evidence, bytes);
     return evidence;

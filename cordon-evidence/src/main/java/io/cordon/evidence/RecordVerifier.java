@@ -35,7 +35,7 @@ public final class RecordVerifier {
 
   /** Decodes a record of any kind, and checks its version and that its encoding is canonical. */
   public static VerifiableRecord parseRecord(ByteString file) throws InvalidMessageException {
-    VerifiableRecord record = Messages.parseMessage(VerifiableRecord.parser(), file);
+    VerifiableRecord record = Messages.parseReleased(VerifiableRecord.parser(), file);
     int minVersion = getMinFormatVersion(record.getExclusion().getEvidence());
     int maxVersion =
         record.hasExclusion() ? Limits.EXCLUSION_FORMAT_VERSION : Limits.RECEIPT_FORMAT_VERSION;

@@ -136,7 +136,7 @@ final class Standby implements LogApplication {
 
   void onMessage(int host, Channel channel, ByteString message) throws InvalidMessageException {
     switch (channel) {
-      case SUBMISSION -> queuePayload(host, Messages.parseMessage(Payload.parser(), message));
+      case SUBMISSION -> queuePayload(host, Messages.parseReleased(Payload.parser(), message));
 
       default -> log.onMessage(host, channel, message);
     }

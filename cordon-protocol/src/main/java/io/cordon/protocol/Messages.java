@@ -10,11 +10,16 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Decodes protobuf messages. Unknown fields are discarded, so encoding a decoded message gives the
  * canonical form that digests cover, whatever form the sender used. Java reads {@code uint32} and
  * {@code uint64} fields as signed, so an index or height from a peer can be negative.
+ *
+ * <p>Every field of an untrusted message has a bound in its schema, which {@link MessageBounds}
+ * checks first.
  *
  * <p>An empty submessage takes 2 bytes on the wire and about 50 on the heap, so a size limit alone
  * does not bound memory. The objects (submessages, strings and byte strings) are therefore counted
@@ -26,9 +31,13 @@ public final class Messages {
   private static final int BASE_OBJECT_LIMIT = 1 << 16;
   private static final int BYTES_PER_FURTHER_OBJECT = 8;
   private static final int MIN_OBJECT_BYTES = 2;
+  private static final Map<Parser<?>, Descriptor> TYPES_BY_PARSER = new ConcurrentHashMap<>();
 
   /** One byte of a packed list can decode to eight, so this many weigh as much as one object. */
   private static final int PACKED_BYTES_PER_OBJECT = 4;
+
+  /** A number that is not packed can start a list, which has an array of ten. */
+  private static final int OBJECTS_PER_UNPACKED_NUMBER = 2;
 
   private Messages() {}
 
@@ -46,21 +55,35 @@ public final class Messages {
   /** Decodes untrusted bytes to at most {@code objectLimit} objects. */
   public static <T extends Message> T parseMessage(
       Parser<T> parser, ByteString bytes, int objectLimit) throws InvalidMessageException {
-    try {
-      checkObjectCount(parser, bytes, objectLimit);
-      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
-    } catch (IOException e) {
-      throw new InvalidMessageException("malformed message: %s", e);
-    }
+    checkBounds(parser, bytes, objectLimit);
+    return decodeMessage(parser, bytes);
   }
 
-  /** Decodes untrusted bytes to a message whose byte strings share memory with {@code bytes}. */
+  /**
+   * Decodes untrusted bytes that the log or a record file can have accepted in an earlier release.
+   * What it accepts must never change, so only {@code objectLimit} applies. The caller bounds the
+   * size, and each item that it keeps.
+   */
+  public static <T extends Message> T parseReleased(
+      Parser<T> parser, ByteString bytes, int objectLimit) throws InvalidMessageException {
+    checkObjectCount(parser, bytes, objectLimit, /* objectsPerUnpackedNumber= */ 0);
+    return decodeMessage(parser, bytes);
+  }
+
+  /** As {@link #parseReleased(Parser, ByteString, int)}, with {@link #getObjectLimit}. */
+  public static <T extends Message> T parseReleased(Parser<T> parser, ByteString bytes)
+      throws InvalidMessageException {
+    return parseReleased(parser, bytes, getObjectLimit(bytes.size()));
+  }
+
+  /** As {@link #parseReleased}, to a message whose byte strings share memory with {@code bytes}. */
   public static <T extends Message> T parseAliased(Parser<T> parser, ByteString bytes)
       throws InvalidMessageException {
+    checkObjectCount(
+        parser, bytes, getObjectLimit(bytes.size()), /* objectsPerUnpackedNumber= */ 0);
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     try {
-      checkObjectCount(parser, bytes, getObjectLimit(bytes.size()));
       T message = DiscardUnknownFieldsParser.wrap(parser).parseFrom(input);
       input.checkLastTagWas(0);
       return message;
@@ -88,33 +111,70 @@ public final class Messages {
     }
   }
 
-  private static void checkObjectCount(
+  private static void checkBounds(
       Parser<? extends Message> parser, ByteString bytes, int objectLimit)
-      throws IOException, InvalidMessageException {
-    if (bytes.size() / MIN_OBJECT_BYTES > objectLimit) {
-      Descriptor type = parser.parseFrom(ByteString.EMPTY).getDescriptorForType();
-      if (countObjects(bytes.newCodedInput(), type, objectLimit) > objectLimit) {
+      throws InvalidMessageException {
+    MessageBounds.getBounds(getType(parser)).checkEncoding(bytes);
+    checkObjectCount(parser, bytes, objectLimit, OBJECTS_PER_UNPACKED_NUMBER);
+  }
+
+  private static <T extends Message> T decodeMessage(Parser<T> parser, ByteString bytes)
+      throws InvalidMessageException {
+    try {
+      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
+    } catch (IOException e) {
+      throw new InvalidMessageException("malformed message: %s", e);
+    }
+  }
+
+  private static Descriptor getType(Parser<? extends Message> parser) {
+    return TYPES_BY_PARSER.computeIfAbsent(
+        parser, _ -> parseTrusted(parser, ByteString.EMPTY).getDescriptorForType());
+  }
+
+  private static void checkObjectCount(
+      Parser<? extends Message> parser,
+      ByteString bytes,
+      int objectLimit,
+      int objectsPerUnpackedNumber)
+      throws InvalidMessageException {
+    if (bytes.size() / MIN_OBJECT_BYTES <= objectLimit) {
+      return;
+    }
+    Descriptor type = getType(parser);
+    try {
+      if (countObjects(bytes.newCodedInput(), type, objectLimit, objectsPerUnpackedNumber)
+          > objectLimit) {
         throw new InvalidMessageException(
             "%s of %d bytes has more than %d objects", type.getName(), bytes.size(), objectLimit);
       }
+    } catch (IOException e) {
+      throw new InvalidMessageException("malformed message: %s", e);
     }
   }
 
   /** Stops once the count exceeds {@code limit}. No schema is recursive, which bounds the depth. */
-  private static long countObjects(CodedInputStream input, Descriptor type, long limit)
+  private static long countObjects(
+      CodedInputStream input, Descriptor type, long limit, int objectsPerUnpackedNumber)
       throws IOException {
     long objectCount = 0;
     while (objectCount <= limit && !input.isAtEnd()) {
       int tag = input.readTag();
-      FieldDescriptor field =
-          WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
-              ? type.findFieldByNumber(WireFormat.getTagFieldNumber(tag))
-              : null;
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       if (field == null) {
         input.skipField(tag);
+      } else if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        input.skipField(tag);
+        objectCount += field.isPackable() ? objectsPerUnpackedNumber : 0;
       } else if (field.getType() == FieldDescriptor.Type.MESSAGE) {
         int outerLimit = input.pushLimit(input.readRawVarint32());
-        objectCount += 1 + countObjects(input, field.getMessageType(), limit - objectCount - 1);
+        objectCount +=
+            1
+                + countObjects(
+                    input,
+                    field.getMessageType(),
+                    limit - objectCount - 1,
+                    objectsPerUnpackedNumber);
         input.popLimit(outerLimit);
       } else {
         int byteCount = input.readRawVarint32();

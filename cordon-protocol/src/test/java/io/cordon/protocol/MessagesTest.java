@@ -34,6 +34,8 @@ class MessagesTest {
   void aLargeFrameOfEmptySubmessagesIsRejected() {
     ByteString frame = createBatch(1 << 17, 0).toByteString();
     assertThatThrownBy(() -> Messages.parseMessage(Batch.parser(), frame))
+        .hasMessageContaining("limit 65536");
+    assertThatThrownBy(() -> Messages.parseReleased(Batch.parser(), frame))
         .hasMessageContaining("objects");
     assertThatThrownBy(() -> Messages.parseAliased(Batch.parser(), frame))
         .hasMessageContaining("objects");
@@ -74,7 +76,7 @@ class MessagesTest {
     // in two parts of which one has an unknown field.
     ByteString variant = ByteString.fromHex("1201aa" + "0a0408092002" + "0a0708810018007801");
     ByteString expected = ByteString.fromHex("0a04080120021201aa");
-    assertThat(Messages.parseMessage(SignedRequest.parser(), variant).toByteString())
+    assertThat(Messages.parseReleased(SignedRequest.parser(), variant).toByteString())
         .isEqualTo(expected);
     assertThat(Messages.parseAliased(SignedRequest.parser(), variant).toByteString())
         .isEqualTo(expected);

@@ -202,7 +202,12 @@ class DisputeTest {
       flood.addHeaders(forged);
     }
     long verificationCount = harness.testCluster.getIdentity().getVerificationCount();
-    harness.sendMessage(6, 0, Channel.REPLICA, flood.build());
+    for (int start = 0; start < flood.getHeadersCount(); start += 1_000) {
+      ReplicaMessage.Builder frame =
+          ReplicaMessage.newBuilder()
+              .addAllHeaders(flood.getHeadersList().subList(start, start + 1_000));
+      harness.sendMessage(6, 0, Channel.REPLICA, frame.build());
+    }
     harness.cluster.runForMs(500);
     assertThat(harness.testCluster.getIdentity().getVerificationCount() - verificationCount)
         .isBetween(1L, 64L);

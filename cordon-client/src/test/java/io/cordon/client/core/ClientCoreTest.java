@@ -259,11 +259,15 @@ class ClientCoreTest {
     hosts.setAllBehaviors(
         request -> {
           Reply reply = hosts.createReceiptReply(request, 1);
-          reply
-              .message()
-              .getReceiptBuilder()
-              .addSignaturesBuilder()
-              .setSignature(ByteString.copyFrom(new byte[1 << 20]));
+          // Each field is within its bound, so the decoder accepts it.
+          for (int i = 0; i < 100; i++) {
+            reply
+                .message()
+                .getReceiptBuilder()
+                .addSignaturesBuilder()
+                .getPathBuilder()
+                .addAllSiblings(Collections.nCopies(32, ByteString.copyFrom(new byte[32])));
+          }
           return reply;
         });
     assertThat(hosts.runRequest().outcome())

@@ -91,12 +91,12 @@ public final class ReleasedSchemas {
   public static <T extends Message> T parseMessage(
       Parser<T> parser, ByteString bytes, int protocolVersion) throws InvalidMessageException {
     if (protocolVersion == Limits.MAX_PROTOCOL_VERSION) {
-      return Messages.parseMessage(parser, bytes);
+      return Messages.parseReleased(parser, bytes);
     }
     Set<Field> fields = FIELDS_BY_VERSION.get(protocolVersion - Limits.MIN_PROTOCOL_VERSION);
     try {
       Descriptor type = parser.parseFrom(ByteString.EMPTY).getDescriptorForType();
-      return Messages.parseMessage(
+      return Messages.parseReleased(
           parser, copyFields(fields, type, bytes), Messages.getObjectLimit(bytes.size()));
     } catch (IOException e) {
       throw new InvalidMessageException("malformed message: %s", e);

@@ -119,7 +119,7 @@ public final class VersionActivation {
 
   private static int readAnnouncement(DomainBlock block) {
     try {
-      return Messages.parseMessage(VersionAnnouncement.parser(), block.payload())
+      return Messages.parseReleased(VersionAnnouncement.parser(), block.payload())
           .getProtocolVersion();
     } catch (InvalidMessageException _) {
       return 0;

@@ -21,6 +21,7 @@ import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.consensus.proto.Snapshot;
+import io.cordon.protocol.MessageBounds;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
@@ -40,6 +41,8 @@ import java.util.Set;
 public final class LogServer {
   public static final int PAGE_BYTES = 1 << 20;
   public static final int MAX_EPOCH_CHANGES_PER_PAGE = 4;
+  private static final int MAX_FETCHED_BLOCKS =
+      MessageBounds.getMaxCount(BlockList.getDescriptor(), BlockList.BLOCKS_FIELD_NUMBER);
 
   // A lagging host uses the bursts of many servers; a flood gets only the rates.
   private static final int FETCH_BLOCKS_PER_SECOND = 10;
@@ -110,9 +113,8 @@ public final class LogServer {
   /** Sends the requested blocks with the ancestors that the requester cannot have. */
   public void onFetchRequest(int host, FetchRequest request) {
     Dag dag = log.findDag(request.getEpoch());
-    if (dag == null
-        || request.getReferencesCount() > BlockFetcher.MAX_REFERENCES
-        || request.getLatestRoundsCount() != dag.getRoster().getDomainCount()) {
+    if (dag == null || request.getLatestRoundsCount() != dag.getRoster().getDomainCount()) {
+
       return;
     }
     Deque<Vertex> queue = new ArrayDeque<>();
@@ -125,7 +127,7 @@ public final class LogServer {
     }
     List<Block> blocks = new ArrayList<>();
     int byteCount = 0;
-    while (!queue.isEmpty() && byteCount < PAGE_BYTES) {
+    while (!queue.isEmpty() && byteCount < PAGE_BYTES && blocks.size() < MAX_FETCHED_BLOCKS) {
       Vertex vertex = queue.remove();
       int costBytes =
           vertex.block.getEncodedBytes() + (blocks.isEmpty() ? MIN_REQUEST_COST_BYTES : 0);
@@ -164,9 +166,8 @@ public final class LogServer {
   /** Confirms the blocks that are in the DAG, and therefore have all their ancestors. */
   public void onHoldingQuery(int host, HoldingQuery query) {
     Dag dag = log.findDag(query.getEpoch());
-    if (dag == null
-        || query.getReferencesCount() > BlockFetcher.MAX_REFERENCES
-        || !tryCharge(fetchLimiter, host, MIN_REQUEST_COST_BYTES)) {
+    if (dag == null || !tryCharge(fetchLimiter, host, MIN_REQUEST_COST_BYTES)) {
+
       return;
     }
     HoldingAnswer.Builder answer = HoldingAnswer.newBuilder();

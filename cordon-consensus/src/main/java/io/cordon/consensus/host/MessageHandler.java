@@ -135,7 +135,6 @@ final class MessageHandler {
       }
       case HOLDING_ANSWER ->
           message.getHoldingAnswer().getReferencesList().stream()
-              .limit(BlockFetcher.MAX_REFERENCES)
               .map(BlockKey::fromReference)
               .forEach(key -> log.getCurrent().intake.recordHolder(key, host, domain));
       case ANNOUNCEMENT -> {

@@ -1,5 +1,6 @@
 package io.cordon.consensus.validator;
 
+import io.cordon.consensus.exchange.BlockFetcher;
 import io.cordon.consensus.exchange.Peers;
 import io.cordon.protocol.runtime.HostContext;
 
@@ -48,6 +49,7 @@ final class HoldingQueries {
     peers.sendHoldingQuery(
         selection.getDeferredVertices().stream()
             .filter(vertex -> vertex.getRound() <= lastRound)
+            .limit(BlockFetcher.MAX_REFERENCES)
             .map(vertex -> vertex.block.getKey().toReference())
             .toList());
   }

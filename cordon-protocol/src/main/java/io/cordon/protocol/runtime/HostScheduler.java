@@ -39,8 +39,20 @@ public final class HostScheduler {
   /** The kernel takes 7 ns for a byte. */
   private static final int BYTES_PER_US = 143;
 
-  /** Class loading can make a correct peer's first message take longer than its whole burst. */
-  static final long MAX_MEASURED_COST_US = 20_000;
+  /**
+   * A longer task is charged to its source in full, but delays the rest of its class no further.
+   */
+  static final long LONG_TASK_US = 20_000;
+
+  /**
+   * Class loading and compilation can make a correct peer's first messages take longer than its
+   * whole burst. So each source has this credit for the time of its tasks beyond {@link
+   * #LONG_TASK_US}.
+   */
+  static final long WARM_UP_CREDIT_US = 500_000;
+
+  /** Each kind of message has its own first use, which can be days after the start. */
+  private static final long WARM_UP_CREDIT_US_PER_SECOND = 100;
 
   static final int EXCESS_PERCENT = 2;
   static final long EXCESS_BURST_US = 250_000;
@@ -55,6 +67,7 @@ public final class HostScheduler {
   private static final long EXCESS_POLL_INTERVAL_MS = 20;
   private static final int MAX_SOURCES_PER_CLASS = 16_384;
   private static final long US_PER_MS = 1_000;
+  private static final long MS_PER_SECOND = 1_000;
   private static final long US_PER_SECOND_PER_PERCENT = 10_000;
 
   /** The event loop that the scheduler runs on. */
@@ -195,7 +208,10 @@ public final class HostScheduler {
       addedCostUs = chargingNetworkCosts ? SCATTERED_PACKET_COST_US : PACKET_COST_US;
       queue.tasks.remove().run();
       long endUs = driver.getCpuTimeUs();
-      chargeTask(level, queue, Math.min(endUs - timeUs, MAX_MEASURED_COST_US) + addedCostUs);
+      long overrunUs = Math.max(0, endUs - timeUs - LONG_TASK_US);
+      long regularCostUs = endUs - timeUs - overrunUs + addedCostUs;
+      level.deficitUs -= regularCostUs;
+      chargeTask(level, queue, regularCostUs + queue.deductWarmUpCredit(overrunUs, nowMs));
       timeUs = endUs;
     }
     sliceScheduled = false;
@@ -215,8 +231,9 @@ public final class HostScheduler {
     if (allowance != null) {
       allowance.chargeTokens(costUs);
     }
+
     level.costCounter.accept(costUs);
-    level.deficitUs -= costUs;
+
     queue.deficitUs -= costUs;
     if (queue.allowance != null && level != excessLevel) {
       // The allowance bounds the source. Skipped turns would delay the block after one that
@@ -313,6 +330,8 @@ public final class HostScheduler {
     final @Nullable TokenBucket allowance;
     long deficitUs;
     long waitStartMs;
+    long warmUpCreditUs = WARM_UP_CREDIT_US;
+    long warmUpCreditTimeMs = driver.getMonotonicTimeMs();
 
     /** Whether the queue is running or is among a level's active queues. */
     boolean active;
@@ -323,6 +342,19 @@ public final class HostScheduler {
           trafficClass.sharePercent == 0
               ? null
               : new TokenBucket(0, trafficClass.burstMs * US_PER_MS, driver.getMonotonicTimeMs());
+    }
+
+    /** Returns the part of {@code overrunUs} that the credit does not cover. */
+    long deductWarmUpCredit(long overrunUs, long nowMs) {
+      if (overrunUs == 0) {
+        return 0;
+      }
+      long refillUs =
+          Math.max(0, nowMs - warmUpCreditTimeMs) * WARM_UP_CREDIT_US_PER_SECOND / MS_PER_SECOND;
+      long creditUs = Math.min(WARM_UP_CREDIT_US, warmUpCreditUs + refillUs);
+      warmUpCreditUs = Math.max(0, creditUs - overrunUs);
+      warmUpCreditTimeMs = nowMs;
+      return Math.max(0, overrunUs - creditUs);
     }
 
     boolean hasAllowance(long nowMs) {

@@ -55,6 +55,29 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void longTasksAreChargedInFull() {
+    Sender sender = new Sender(TrafficClass.PROBES, 1, 400_000, 1);
+    loop.runForMs(20_000);
+    sender.usedUs = 0;
+
+    loop.runForMs(200_000);
+
+    // The domain's allowance is 1.5% of the core, and the excess 2%.
+    assertThat(sender.usedUs).isCloseTo(7_000_000L, withinPercentage(15));
+  }
+
+  @Test
+  void slowFirstTaskLeavesItsSourceTheRestOfItsBurst() {
+    startFlood(13);
+    scheduler.submitTask(TrafficClass.UNSOLICITED, 20, () -> loop.cpuTimeUs += 400_000);
+
+    Sender correct = new Sender(TrafficClass.UNSOLICITED, 20, 1_000, 1);
+    loop.runForMs(40);
+
+    assertThat(correct.usedUs).isGreaterThanOrEqualTo(25_000);
+  }
+
+  @Test
   void saturatedClassDoesNotStarveALowerOne() {
     Sender higher = new Sender(TrafficClass.CLIENTS, 1, 500, 1);
     Sender lower = new Sender(TrafficClass.REPAIR, 2, 500, 1);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.MessageBounds;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundledBatch;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Coalesces the output of one event loop iteration into one frame per peer and channel, and one
  * submission. Concatenated protobuf encodings merge, so a batch is encoded once for all its peers.
+ * A frame ends before the item that would exceed a bound of its schema.
  */
 public final class Outbox {
   /** A frame is sent early once it reaches this size, which is far below each channel's limit. */
@@ -39,11 +42,28 @@ public final class Outbox {
 
   private static final int GRANTS_PER_ITEM = 4_096;
 
+  private static final Map<Channel, MessageBounds> BOUNDS_BY_CHANNEL =
+      Map.of(
+          Channel.REPLICA, MessageBounds.getBounds(ReplicaMessage.getDescriptor()),
+          Channel.TRANSFER, MessageBounds.getBounds(TransferMessage.getDescriptor()),
+          Channel.PROBE, MessageBounds.getBounds(ProbeMessage.getDescriptor()),
+          Channel.ENDORSEMENT, MessageBounds.getBounds(EndorsementMessage.getDescriptor()));
+
   private record Destination(int host, Channel channel) {}
+
+  /** The items for one destination, and the number of elements of each field. */
+  private static final class Frame {
+    final int[] elementCounts;
+    ByteString encoding = ByteString.EMPTY;
+
+    Frame(int fieldCount) {
+      elementCounts = new int[fieldCount];
+    }
+  }
 
   private final Environment environment;
   private final ReplicaOutputs outputs;
-  private final Map<Destination, ByteString> frames = new LinkedHashMap<>();
+  private final Map<Destination, Frame> frames = new LinkedHashMap<>();
 
   /** The batches in the frame for each host. */
   private final Map<Integer, List<BundledBatch>> batchesByHost = new LinkedHashMap<>();
@@ -67,10 +87,14 @@ public final class Outbox {
     bundleListeners.put(digest, onBundled);
     BundledBatch description = Bundles.describeBatch(batch, digest);
     ByteString item = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
+    // Both lists have one bound, and an item adds one element to each.
+    int[] elementCounts = getBounds(Channel.REPLICA).countElements(item);
     for (int host : hosts) {
+      Destination destination = new Destination(host, Channel.REPLICA);
+      Frame frame = reserveElements(destination, elementCounts);
       batchesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(description);
       MessageLite tags = ReplicaMessage.newBuilder().addBatchTags(tagsByHost.apply(host)).build();
-      appendItem(new Destination(host, Channel.REPLICA), item.concat(tags.toByteString()));
+      appendEncoding(destination, frame, item.concat(tags.toByteString()));
     }
   }
 
@@ -119,15 +143,45 @@ public final class Outbox {
   }
 
   private void appendItem(Destination destination, ByteString item) {
-    ByteString frame = frames.merge(destination, item, ByteString::concat);
-    if (frame.size() >= FRAME_BYTES) {
-      frames.remove(destination);
-      if (destination.channel() == Channel.REPLICA) {
-        batchesByHost.remove(destination.host());
-      }
-      environment.getNetwork().send(destination.host(), destination.channel(), frame);
+    int[] elementCounts = getBounds(destination.channel()).countElements(item);
+    appendEncoding(destination, reserveElements(destination, elementCounts), item);
+  }
+
+  /** Returns the frame for the next item, after sending one that cannot take the item. */
+  private Frame reserveElements(Destination destination, int[] elementCounts) {
+    if (frames.get(destination) instanceof Frame open
+        && !getBounds(destination.channel()).canMerge(open.elementCounts, elementCounts)) {
+      sendEarly(destination, open);
+    }
+    Frame frame = frames.computeIfAbsent(destination, _ -> new Frame(elementCounts.length));
+    for (int index = 0; index < elementCounts.length; index++) {
+      frame.elementCounts[index] += elementCounts[index];
+    }
+    return frame;
+  }
+
+  private void appendEncoding(Destination destination, Frame frame, ByteString item) {
+    frame.encoding = frame.encoding.concat(item);
+    if (frame.encoding.size() >= FRAME_BYTES) {
+      sendEarly(destination, frame);
     }
     scheduleFlush();
+  }
+
+  private void sendEarly(Destination destination, Frame frame) {
+    frames.remove(destination);
+    if (destination.channel() == Channel.REPLICA) {
+      batchesByHost.remove(destination.host());
+    }
+    sendFrame(destination, frame);
+  }
+
+  private void sendFrame(Destination destination, Frame frame) {
+    environment.getNetwork().send(destination.host(), destination.channel(), frame.encoding);
+  }
+
+  private static MessageBounds getBounds(Channel channel) {
+    return Objects.requireNonNull(BOUNDS_BY_CHANNEL.get(channel));
   }
 
   private void scheduleFlush() {
@@ -178,16 +232,13 @@ public final class Outbox {
     declareBundles();
     bundleListeners.clear();
     flushScheduled = false;
-    Map<Destination, ByteString> readyFrames = new LinkedHashMap<>(frames);
+    Map<Destination, Frame> readyFrames = new LinkedHashMap<>(frames);
     frames.clear();
     if (payload != null) {
       Payload readyPayload = payload.build();
       payload = null;
       outputs.submitPayload(readyPayload);
     }
-    for (Map.Entry<Destination, ByteString> frame : readyFrames.entrySet()) {
-      Destination destination = frame.getKey();
-      environment.getNetwork().send(destination.host(), destination.channel(), frame.getValue());
-    }
+    readyFrames.forEach(this::sendFrame);
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.replica.probe;
 
+import io.cordon.protocol.MessageBounds;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.Vote;
@@ -7,13 +8,47 @@ import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reduces an untrusted request to what the log shows that a member must be able to supply. */
 final class DemandRules {
   /** Bounds the cost of one demand, which the budget charges. */
   private static final int MAX_NEW_HEADERS = 8;
 
+  private static final int MAX_BATCHES =
+      MessageBounds.getMaxCount(Demand.getDescriptor(), Demand.BATCHES_FIELD_NUMBER);
+  private static final int MAX_HEADER_HEIGHTS =
+      MessageBounds.getMaxCount(Demand.getDescriptor(), Demand.HEADER_HEIGHTS_FIELD_NUMBER);
+
   private DemandRules() {}
+
+  /**
+   * Divides {@code demand}, which has the items of all requesters, into parts within the bounds.
+   */
+  static List<Demand> splitDemand(Demand demand) {
+    List<Demand> parts = new ArrayList<>();
+    Demand rest = demand;
+    while (rest.getSerializedSize() > 0) {
+      List<ProbedBatch> batches = rest.getBatchesList();
+      List<Long> heights = rest.getHeaderHeightsList();
+      int batchCount = Math.min(batches.size(), MAX_BATCHES);
+      int heightCount = Math.min(heights.size(), MAX_HEADER_HEIGHTS);
+      parts.add(
+          rest.toBuilder()
+              .clearBatches()
+              .clearHeaderHeights()
+              .addAllBatches(batches.subList(0, batchCount))
+              .addAllHeaderHeights(heights.subList(0, heightCount))
+              .build());
+      rest =
+          Demand.newBuilder()
+              .addAllBatches(batches.subList(batchCount, batches.size()))
+              .addAllHeaderHeights(heights.subList(heightCount, heights.size()))
+              .build();
+    }
+    return parts;
+  }
 
   /** Returns the items of {@code request} that {@code probe} can add for {@code member}. */
   static Demand selectItems(

@@ -227,8 +227,7 @@ final class ObjectWitness {
   private void acceptGap(int host, SignedGap signed) {
     long replicaId = signed.getGap().getReplicaId();
     if (context.findReplica(object, replicaId) instanceof Member replica
-        && replica.getHost() == host
-        && signed.getGap().getHeightsCount() <= ProbedCopy.MAX_GAP_HEIGHTS) {
+        && replica.getHost() == host) {
       handoversByReplica
           .computeIfAbsent(
               replicaId, _ -> new Handover(clock, gap -> context.isValidGap(object, gap)))
@@ -278,10 +277,10 @@ final class ObjectWitness {
   }
 
   private void sendDemand(Member accused, Demand demand) {
-    if (demand.getSerializedSize() > 0) {
+    for (Demand part : DemandRules.splitDemand(demand)) {
       context.sendMessage(
           accused.getHost(),
-          ProbeMessage.newBuilder().addDemands(demand.toBuilder().setObject(object)));
+          ProbeMessage.newBuilder().addDemands(part.toBuilder().setObject(object)));
     }
   }
 }

@@ -99,8 +99,7 @@ public record ProbeContext(
   /** A repeated height would count once at the witness, and each time in a voter's answer. */
   boolean isValidGap(int object, SignedGap signed) {
     List<Long> heights = signed.getGap().getHeightsList();
-    return heights.size() <= ProbedCopy.MAX_GAP_HEIGHTS
-        && Set.copyOf(heights).size() == heights.size()
+    return Set.copyOf(heights).size() == heights.size()
         && isSignedBy(
             findReplica(object, signed.getGap().getReplicaId()),
             Purpose.PROBE_GAP,

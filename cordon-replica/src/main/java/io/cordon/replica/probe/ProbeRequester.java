@@ -1,6 +1,7 @@
 package io.cordon.replica.probe;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
@@ -189,17 +190,18 @@ public final class ProbeRequester {
 
   private void sendRequests(Overdue overdue, Set<Integer> domains) {
     reserveRounds(overdue.batches());
-    ProbeRequest.Builder request =
-        ProbeRequest.newBuilder().addAllUnreportedReplicaIds(overdue.unreportedReplicaIds());
-    overdue
-        .heightsByReplica()
+    ProbeRequest.Builder request = ProbeRequest.newBuilder();
+    overdue.unreportedReplicaIds().stream()
+        .limit(Limits.MAX_REPLICA_COUNT)
+        .forEach(request::addUnreportedReplicaIds);
+    overdue.heightsByReplica().entrySet().stream()
+        .limit(Limits.MAX_REPLICA_COUNT)
         .forEach(
-            (replicaId, heights) ->
+            missing ->
                 request
                     .addMissingHeadersBuilder()
-                    .setReplicaId(replicaId)
-                    .addAllHeights(
-                        heights.subList(0, Math.min(heights.size(), Probe.MAX_HEADERS))));
+                    .setReplicaId(missing.getKey())
+                    .addAllHeights(missing.getValue().stream().limit(Probe.MAX_HEADERS).toList()));
     if (copy.getMissingMs() >= MIN_GAP_MS) {
       request.setGap(context.signGap(copy.getReplicaId(), copy.selectMissingHeights()));
     }

@@ -77,9 +77,7 @@ public final class Responder {
   public void acceptDemand(int host, Demand demand) {
     Group group = context.clusterState().getGroup(copy.getObject());
     int requesterCount = group.getView().getMembersCount() + group.getCandidatesCount();
-    demand.getBatchesList().stream()
-        .limit(Math.max(Probe.MAX_VOTES, requesterCount * Probe.MAX_NEW_VOTES))
-        .forEach(batch -> acceptBatch(host, batch));
+    demand.getBatchesList().forEach(batch -> acceptBatch(host, batch));
     if (demand.hasGap() && context.isValidGap(copy.getObject(), demand.getGap())) {
       serveBatches(host, demand);
     }

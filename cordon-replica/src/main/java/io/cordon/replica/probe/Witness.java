@@ -1,7 +1,6 @@
 package io.cordon.replica.probe;
 
 import io.cordon.protocol.Complaint;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Member;
@@ -83,15 +82,13 @@ public final class Witness {
     int object = request.getObject();
     if (context.host().cluster().isKnownObject(object)
         && budget.hasCredit(host)
-        && request.getBatchesCount() <= Probe.MAX_NEW_VOTES
         && request.getBatchesList().stream()
             .allMatch(batch -> Probe.getDigest(batch).size() == Digests.DIGEST_BYTES)
-        && request.getMissingHeadersCount() <= Limits.MAX_REPLICA_COUNT
-        && request.getUnreportedReplicaIdsCount() <= Limits.MAX_REPLICA_COUNT
         && Views.isPlacedOn(context.clusterState().getGroup(object), host)
         && context.getRoster().isActiveHost(context.host().host())
         && WitnessSelection.selectWitness(context.clusterState(), context.host().domain(), object)
-            == context.host().host()) {
+            == context.host().host()
+        && budget.tryChargeRequest(host, request)) {
       objects.computeIfAbsent(object, this::createObjectWitness).acceptRequest(host, request);
     }
   }

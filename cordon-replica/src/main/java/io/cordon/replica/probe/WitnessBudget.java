@@ -2,6 +2,7 @@ package io.cordon.replica.probe;
 
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeRequest;
 import java.util.Collection;
 
 /**
@@ -28,6 +29,10 @@ final class WitnessBudget {
   private final DomainLimiter handoverKib =
       new DomainLimiter(/* tokensPerSecond= */ 1 << 10, MAX_SHARE_COUNT * ProbedCopy.MAX_GAP_KIB);
 
+  /** A request waits for the next commit, and so does this budget. */
+  private final DomainLimiter requestKib =
+      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 1 << 10);
+
   private long budgetTimeMs;
   private long lastRound;
   private long lastRoundTimeMs;
@@ -41,6 +46,16 @@ final class WitnessBudget {
   boolean hasCredit(int requesterHost) {
     return requesterHost == context.host().host()
         || demands.tryAcquire(context.getRoster(), requesterHost, 0, getBudgetTimeMs());
+  }
+
+  /** Bounds the memory of the requests that wait for a query. */
+  boolean tryChargeRequest(int requesterHost, ProbeRequest request) {
+    return context.getRoster().getDomainOf(requesterHost) == context.host().domain()
+        || requestKib.tryAcquire(
+            context.getRoster(),
+            requesterHost,
+            Math.ceilDiv(request.getSerializedSize(), 1 << 10),
+            getBudgetTimeMs());
   }
 
   boolean tryChargeDemands(int requesterHost, Collection<Demand> newDemands) {

@@ -173,6 +173,7 @@ public final class InvariantMonitor {
       return true;
     }
     lastCheckedMessage = message;
+    ChannelSchemas.checkBounds(sender, channel, message);
     switch (channel) {
       case CONSENSUS ->
           Messages.parseTrusted(ConsensusMessage.parser(), message)
