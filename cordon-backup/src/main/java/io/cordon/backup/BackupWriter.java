@@ -35,7 +35,7 @@ public record BackupWriter(
         DurableFiles.createDirectories(outputDirectory),
         PosixFilePermissions.fromString("rwx------"));
     BackupDirectory backup = new BackupDirectory(client.getCluster(), outputDirectory);
-    BackupHosts hosts = new ConnectedHosts(client, key, options.timeoutMs(), options.allowsStale());
+    BackupHosts hosts = new ConnectedHosts(client, key, options);
     BackupDownloader downloader =
         new BackupDownloader(
             hosts,

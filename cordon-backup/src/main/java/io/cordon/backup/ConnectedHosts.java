@@ -5,11 +5,18 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.MaintenanceCalls;
 import io.cordon.client.VerifiedState;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.StateOffers;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** The hosts of a running cluster, as the holder of a backup key sees them. */
 public final class ConnectedHosts implements BackupHosts {
@@ -18,30 +25,47 @@ public final class ConnectedHosts implements BackupHosts {
   private final CordonClient client;
   private final MaintenanceCalls calls;
   private final ClientKey key;
-  private final VerifiedState start;
+  private final Start start;
 
   /**
-   * Fixes the writes that the backup must hold: all that were confirmed before this call.
+   * The oldest cluster state that the backup accepts.
    *
-   * @param allowsStale whether to start from the last certified state, as in a stalled cluster
+   * @param storingHosts the hosts to ask for it in place of the standbys, if not empty
    */
-  public ConnectedHosts(CordonClient client, ClientKey key, long timeoutMs, boolean allowsStale)
+  private record Start(
+      EpochChain chain,
+      long commitIndex,
+      IntToLongFunction orderedHeights,
+      List<Integer> storingHosts) {}
+
+  /**
+   * Fixes the writes that the backup must hold: all that were confirmed before this call. With
+   * {@code allowsStale} it starts from the last certified state, as in a stalled cluster, and if no
+   * standby answers, from the newest one that a named source stores.
+   */
+  public ConnectedHosts(CordonClient client, ClientKey key, BackupDownloader.Options options)
       throws IOException, InterruptedException {
     this.client = client;
     this.calls = client.getMaintenanceCalls();
     this.key = key;
 
     long startNs = System.nanoTime();
-    VerifiedState state = client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
+    VerifiedState state;
+    try {
+      state = client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
+    } catch (IOException e) {
+      start = fetchSourceStart(options).orElseThrow(() -> e);
+      return;
+    }
     long startTimeMs = client.getMaxLogTimeMs();
-    while (!allowsStale && state.getLogTimeMs() < startTimeMs) {
-      if (BackupDownloader.hasElapsed(startNs, Math.max(timeoutMs, QUERY_TIMEOUT_MS))) {
+    while (!options.allowsStale() && state.getLogTimeMs() < startTimeMs) {
+      if (BackupDownloader.hasElapsed(startNs, Math.max(options.timeoutMs(), QUERY_TIMEOUT_MS))) {
         throw new IOException("the log certifies no new state; --allow-stale accepts the last one");
       }
       Thread.sleep(BackupDownloader.RETRY_INTERVAL_MS);
       state = client.fetchStatus(QUERY_TIMEOUT_MS);
     }
-    start = state;
+    start = createStart(state);
   }
 
   /** Accepts no cluster state before {@code start}. */
@@ -49,30 +73,76 @@ public final class ConnectedHosts implements BackupHosts {
     this.client = client;
     this.calls = client.getMaintenanceCalls();
     this.key = key;
-    this.start = start;
+    this.start = createStart(start);
+  }
+
+  private Start createStart(VerifiedState state) {
+    return new Start(
+        state.getChain(),
+        state.getStatement().getCommitIndex(),
+        object -> state.getHead(object).getHeight(),
+        List.of());
+  }
+
+  /** A source that has just started refuses at first, so it is asked until the timeout. */
+  private Optional<Start> fetchSourceStart(BackupDownloader.Options options)
+      throws IOException, InterruptedException {
+    EpochChain known = client.getCluster().getKnownChain();
+    Roster roster = known.getRoster();
+    List<Integer> sources =
+        IntStream.range(0, roster.getHostCount())
+            .filter(
+                host ->
+                    roster.isActiveHost(host)
+                        && options.sourceNames().contains(roster.getHost(host).getName()))
+            .boxed()
+            .toList();
+    long startNs = System.nanoTime();
+    while (!sources.isEmpty()) {
+      Map<Integer, CertifiedSnapshot> snapshots =
+          new HedgedCalls(this::getReceivedBytes)
+              .callAllHosts(
+                  sources,
+                  host ->
+                      CertifiedSnapshot.verifyProof(
+                          known, calls.fetchStateProof(host, key, roster.getEpoch())));
+      if (snapshots.size() == sources.size()
+          || BackupDownloader.hasElapsed(startNs, options.timeoutMs())) {
+        return snapshots.values().stream()
+            .max(Comparator.comparingLong(snapshot -> snapshot.getStatement().getCommitIndex()))
+            .map(
+                newest ->
+                    new Start(
+                        known,
+                        newest.getStatement().getCommitIndex(),
+                        object -> newest.reader().getSettledCheckpoint(object).getHeight(),
+                        sources));
+      }
+      Thread.sleep(BackupDownloader.RETRY_INTERVAL_MS);
+    }
+    return Optional.empty();
   }
 
   @Override
   public long getOrderedHeight(int object) {
-    return start.getHead(object).getHeight();
+    return start.orderedHeights().applyAsLong(object);
   }
 
   @Override
   public List<Integer> shuffleStandbys() {
-    return calls.shuffleStandbys();
+    return start.storingHosts().isEmpty() ? calls.shuffleStandbys() : start.storingHosts();
   }
 
   @Override
   public CertifiedSnapshot fetchSnapshot(int host) throws IOException, InvalidMessageException {
+    long startEpoch = start.chain().getRoster().getEpoch();
     CertifiedSnapshot snapshot =
-        CertifiedSnapshot.verifyProof(
-            start.getChain(), calls.fetchStateProof(host, key, start.getRoster().getEpoch()));
+        CertifiedSnapshot.verifyProof(start.chain(), calls.fetchStateProof(host, key, startEpoch));
     long epoch = snapshot.reader().getMembership().getEpoch();
-    if (epoch < start.getRoster().getEpoch()
-        || snapshot.getStatement().getCommitIndex() < start.getStatement().getCommitIndex()) {
+    if (epoch < startEpoch || snapshot.getStatement().getCommitIndex() < start.commitIndex()) {
       throw new InvalidMessageException("a standby returned an old state");
     }
-    if (epoch > start.getRoster().getEpoch()) {
+    if (epoch > startEpoch && start.storingHosts().isEmpty()) {
       // A new member's address is in the new membership.
       client.fetchStatus(QUERY_TIMEOUT_MS);
     }

@@ -30,19 +30,19 @@ import org.jspecify.annotations.Nullable;
 final class DataQueries {
   private final HostContext context;
   private final LocalClusterState clusterState;
-  private final Standby standby;
+  private final StateProofCopy proofs;
   private final EvidenceRepair evidenceCopies;
   private final ReplicaHost replicas;
 
   DataQueries(
       HostContext context,
       LocalClusterState clusterState,
-      Standby standby,
+      StateProofCopy proofs,
       EvidenceRepair evidenceCopies,
       ReplicaHost replicas) {
     this.context = context;
     this.clusterState = clusterState;
-    this.standby = standby;
+    this.proofs = proofs;
     this.evidenceCopies = evidenceCopies;
     this.replicas = replicas;
   }
@@ -79,9 +79,7 @@ final class DataQueries {
             request.getDeadlineMs(),
             request,
             query.getSignature());
-    boolean readsCopies =
-        !request.hasFailedObject() && (request.hasOfferedObject() || request.hasChunk());
-    ClientDirectory clients = findClients(readsCopies);
+    ClientDirectory clients = findClients(/* readsCopies= */ !request.hasFailedObject());
     if (findRefusal(clients, credentials, Purpose.BACKUP_REQUEST, selectRole(clients, request))
         instanceof ManagerMessage.Builder refusal) {
       replier.accept(refusal);
@@ -95,7 +93,7 @@ final class DataQueries {
               .setStateOffers(replicas.listStateOffers(request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
-          standby.findStateProof(query.getKnownEpoch()) instanceof StateProof proof
+          proofs.findStateProof(query.getKnownEpoch()) instanceof StateProof proof
               ? ManagerMessage.newBuilder().setStateProof(proof)
               : createRefusal(
                   RefusalReason.REFUSAL_REASON_UNAVAILABLE, "no commit is certified yet"));
@@ -171,6 +169,16 @@ final class DataQueries {
     return readsCopies ? replicas.loadStoredClients() : null;
   }
 
+  /**
+   * The caller chooses the deadline, and log time stands still during an outage. Without a feed,
+   * nothing shows that a rotation's overlap still lasts.
+   */
+  private long getKeyCheckTimeMs(Credentials credentials) {
+    return clusterState.isInitialized()
+        ? Math.max(credentials.deadlineMs(), context.environment().getWallTimeMs())
+        : Long.MAX_VALUE;
+  }
+
   private ManagerMessage.@Nullable Builder findRefusal(
       @Nullable ClientDirectory clients, Credentials credentials, Purpose purpose, Role role) {
     if (clients == null) {
@@ -181,7 +189,7 @@ final class DataQueries {
     if (client == null
         || credentials.host() != context.host()
         || credentials.deadlineMs() < clusterState.getLogTimeMs()
-        || ClientDirectory.listValidKeys(client, credentials.deadlineMs()).stream()
+        || ClientDirectory.listValidKeys(client, getKeyCheckTimeMs(credentials)).stream()
             .noneMatch(
                 key ->
                     context

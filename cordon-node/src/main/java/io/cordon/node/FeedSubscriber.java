@@ -2,7 +2,6 @@ package io.cordon.node;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ReplicaIds;
-import io.cordon.consensus.TimelinePosition;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
@@ -17,7 +16,6 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
-import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -56,10 +54,10 @@ final class FeedSubscriber {
   private final Supplier<Roster> rosterSupplier;
   private final Listener listener;
   private final SubmissionBuffer submissions;
+  private final FeedPosition position;
   private final Deque<Consumer<CertifiedState>> stateCallbacks = new ArrayDeque<>();
   private OptionalInt validatorHost = OptionalInt.empty();
   private long validatorTerm;
-  private TimelinePosition highestPosition = TimelinePosition.START;
   private long minBlockIntervalMs;
   private boolean historyConfirmed;
   private long lastUpdateMs;
@@ -76,6 +74,7 @@ final class FeedSubscriber {
     this.rosterSupplier = rosterSupplier;
     this.listener = listener;
     this.lastUpdateMs = environment.getMonotonicTimeMs();
+    position = new FeedPosition(environment.getLogStorage());
     submissions =
         new SubmissionBuffer(
             environment,
@@ -143,12 +142,15 @@ final class FeedSubscriber {
         Channel.FEED, FeedMessage.newBuilder().setOrderQuery(query).build().toByteString());
   }
 
-  /** Asks a random standby, because the history of one can have a gap. */
   void fetchConfig(OrderEntry entry) {
+    sendToStandby(FeedMessage.newBuilder().setConfigRequest(entry).build());
+  }
+
+  /** Asks a random standby, because one can be down or have a gap in its history. */
+  void sendToStandby(FeedMessage request) {
     List<Integer> standbys = rosterSupplier.get().getStandbys(context.domain());
     if (!standbys.isEmpty()) {
       int standby = standbys.get(environment.getRandom().nextInt(standbys.size()));
-      FeedMessage request = FeedMessage.newBuilder().setConfigRequest(entry).build();
       environment.getNetwork().send(standby, Channel.FEED, request.toByteString());
     }
   }
@@ -175,20 +177,7 @@ final class FeedSubscriber {
   }
 
   private void checkHistory(FeedPage page) {
-    TimelinePosition position =
-        new TimelinePosition(
-            page.getTimelineId(),
-            page.getTimelineFirstCommitIndex(),
-            page.getTimelineLastCommitIndex());
-    if (position.contradictsPosition(highestPosition)) {
-      throw new HistoryConflictException(
-          "the validator's commit %d is of another history than this host's commit %d"
-              .formatted(position.lastCommitIndex(), highestPosition.lastCommitIndex()));
-    }
-    boolean current = position.lastCommitIndex() >= highestPosition.lastCommitIndex();
-    if (current) {
-      highestPosition = position;
-    }
+    boolean current = position.advanceToPage(page);
     historyConfirmed = !page.getColdStart() && (historyConfirmed || current);
   }
 

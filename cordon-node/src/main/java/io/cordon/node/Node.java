@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.LogApplication;
 import io.cordon.evidence.EvidenceRelay;
 import io.cordon.execution.ServiceResolver;
-import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.records.RecordExchange;
 import io.cordon.protocol.EpochChain;
@@ -25,7 +24,6 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
@@ -62,7 +60,8 @@ public final class Node implements EventHandler {
   private final ServiceResolver services;
   private final EvidenceRepair evidenceRepair;
   private final RecordExchange records;
-  private final ConfigServer configServer;
+  private final StateProofCopy proofCopy;
+  private final FeedRouter feedRouter;
   private final DrainController drain;
   private final RebuildMonitor rebuild;
   private final QueryHandler queries;
@@ -98,8 +97,13 @@ public final class Node implements EventHandler {
     this.services = services;
     activity = new ActivityExchange(context, clusterState, replicas::createActivityReport);
     records = new RecordExchange(context, standby::getChain, standby.archive, services);
-    configServer = new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
+    ConfigServer configServer =
+        new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
+    proofCopy = new StateProofCopy(context.environment(), clusterState, standby, feed);
+    feedRouter =
+        new FeedRouter(
+            context.environment(), feed, standby, replicas, stallMonitor, configServer, proofCopy);
     evidenceRepair = new EvidenceRepair(context, standby, relay, services);
     rebuild =
         new RebuildMonitor(
@@ -111,7 +115,7 @@ public final class Node implements EventHandler {
     drain =
         new DrainController(context, clusterState, standby, this::isServing, feed::submitPayload);
     DataQueries dataQueries =
-        new DataQueries(context, clusterState, standby, evidenceRepair, replicas);
+        new DataQueries(context, clusterState, proofCopy, evidenceRepair, replicas);
     queries =
         new QueryHandler(
             context,
@@ -141,6 +145,7 @@ public final class Node implements EventHandler {
     replicas.start();
     standby.start();
     feed.start();
+    proofCopy.start();
     evidenceRepair.start();
     drain.start();
     clockMonitor.start();
@@ -173,7 +178,8 @@ public final class Node implements EventHandler {
       switch (channel) {
         case REPLICA, TRANSFER, PROBE, ENDORSEMENT -> replicas.onMessage(host, channel, message);
         case EVIDENCE -> relay.onMessage(host, message);
-        case FEED -> onFeedMessage(host, FeedMessages.parseMessage(context.cluster(), message));
+        case FEED ->
+            feedRouter.onMessage(host, FeedMessages.parseMessage(context.cluster(), message));
         case CLIENT -> throw new InvalidMessageException("host %d used the CLIENT channel", host);
         case HISTORY ->
             onHistoryMessage(host, Messages.parseMessage(HistoryMessage.parser(), message));
@@ -366,38 +372,6 @@ public final class Node implements EventHandler {
     }
   }
 
-  private void onFeedMessage(int host, FeedMessage message) throws InvalidMessageException {
-    if (message.hasPage()) {
-      stallMonitor.onPage(message.getPage());
-      feed.onPage(host, message.getPage());
-    } else if (message.hasState()) {
-      feed.onCertifiedState(message.getState());
-    } else if (message.hasHeartbeat()) {
-      standby.onHeartbeat(host, message.getHeartbeat());
-    } else if (message.hasOrderStatus()) {
-      replicas.onOrderStatus(message.getOrderStatus());
-    } else if (message.hasConfigRequest()) {
-      configServer.onRequest(host, message.getConfigRequest());
-    } else if (message.hasConfig()) {
-      replicas.onConfig(message.getConfig());
-    } else if (message.hasOrderQuery()) {
-      FeedMessage reply =
-          FeedMessage.newBuilder()
-              .setOrderStatus(standby.answerQuery(message.getOrderQuery()))
-              .build();
-      context.environment().getNetwork().send(host, Channel.FEED, reply.toByteString());
-    } else if (message.hasStateRequest()) {
-      // Every host follows the epoch chain itself.
-      CertifiedState state =
-          standby.findCertifiedState(
-              StateQuery.newBuilder().setKnownEpoch(Long.MAX_VALUE).setDetailed(true).build());
-      if (state != null) {
-        ByteString reply = FeedMessage.newBuilder().setState(state).build().toByteString();
-        context.environment().getNetwork().send(host, Channel.FEED, reply);
-      }
-    }
-  }
-
   /** Connects each core's outputs to the other cores. */
   private final class Wiring implements FeedSubscriber.Listener, ReplicaOutputs {
     @Override
@@ -406,6 +380,7 @@ public final class Node implements EventHandler {
       timeline.onUpdate(update);
       replicas.onUpdate(update);
       relay.onUpdate(update);
+      proofCopy.onUpdate();
     }
 
     @Override

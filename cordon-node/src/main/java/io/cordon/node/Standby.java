@@ -12,7 +12,6 @@ import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.ConsensusStatus;
 import io.cordon.consensus.LogApplication;
-import io.cordon.consensus.TimelinePosition;
 import io.cordon.consensus.host.ConsensusLog;
 import io.cordon.evidence.EvidenceBuilders;
 import io.cordon.node.proto.FeedPage;
@@ -377,15 +376,13 @@ final class Standby implements LogApplication {
 
   private FeedPage.Builder createFeedPage() {
     BlockForecast forecast = log.forecastBlocks();
-    TimelinePosition position = log.getTimelinePosition();
     return FeedPage.newBuilder()
         .setBlockDelayMs((int) forecast.delayMs())
         .setBlockIntervalMs((int) forecast.intervalMs())
         .setMinBlockIntervalMs((int) forecast.minIntervalMs())
         .setColdStart(log.isColdStarting())
-        .setTimelineId(position.timelineId())
-        .setTimelineFirstCommitIndex(position.firstCommitIndex())
-        .setTimelineLastCommitIndex(position.lastCommitIndex());
+        .addAllTimelines(
+            log.listTimelinePositions().stream().map(FeedPosition::encodePosition).toList());
   }
 
   private void queuePayload(int host, Payload payload) {

@@ -7,7 +7,7 @@
  *       HistoryStore}, {@code HistoryRepair}, {@code EvidenceRepair}
  *   <li>The feed, from the validator to its hosts and back: {@code FeedPublisher}, {@code
  *       FeedCursor}, {@code FeedMessages}, {@code FeedSubscriber}, {@code SubmissionBuffer}, {@code
- *       FeedBacklog}
+ *       FeedBacklog}, {@code FeedRouter}, {@code FeedPosition}, {@code StateProofCopy}
  *   <li>Client calls other than requests: {@code QueryHandler}, {@code QueryBudget}, {@code
  *       DataQueries}, {@code DrainController}
  *   <li>Monitoring: {@code ClusterGauges}, {@code ClusterOverview}, {@code EventTimeline}

@@ -1,9 +1,11 @@
 package io.cordon.consensus.commit;
 
+import io.cordon.consensus.TimelinePosition;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.proto.ConsensusState;
 import io.cordon.consensus.proto.Timeline;
 import io.cordon.consensus.proto.TimelineState;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -89,6 +91,20 @@ public final class Timelines {
   public long getFirstCommitIndex() {
     List<Timeline> timelines = state.getTimelinesList();
     return timelines.isEmpty() ? 0 : timelines.getLast().getFirstCommitIndex();
+  }
+
+  /** Returns the commits of each listed timeline up to {@code ownIndex}, oldest first. */
+  public List<TimelinePosition> listPositions(long ownIndex) {
+    List<TimelinePosition> positions = new ArrayList<>();
+    long lastIndex = ownIndex;
+    for (Timeline timeline : state.getTimelinesList().reversed()) {
+      positions.add(
+          new TimelinePosition(timeline.getId(), timeline.getFirstCommitIndex(), lastIndex));
+      lastIndex = timeline.getFirstCommitIndex() - 1;
+    }
+    return positions.isEmpty()
+        ? List.of(new TimelinePosition(NO_TIMELINE, 0, ownIndex))
+        : positions.reversed();
   }
 
   TimelineState getState() {

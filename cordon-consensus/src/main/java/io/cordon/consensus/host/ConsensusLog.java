@@ -6,7 +6,6 @@ import io.cordon.consensus.ConsensusStatus;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.TimelinePosition;
 import io.cordon.consensus.commit.Committer;
-import io.cordon.consensus.commit.Timelines;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.Dag;
 import io.cordon.consensus.exchange.Peers;
@@ -138,11 +137,9 @@ public final class ConsensusLog {
     return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();
   }
 
-  public TimelinePosition getTimelinePosition() {
+  public List<TimelinePosition> listTimelinePositions() {
     Committer committer = log.getCurrent().committer;
-    Timelines timelines = committer.getTimelines();
-    return new TimelinePosition(
-        timelines.getCurrentId(), timelines.getFirstCommitIndex(), committer.getCommitIndex());
+    return committer.getTimelines().listPositions(committer.getCommitIndex());
   }
 
   /** Returns whether this validator waits for the other domains to confirm its stored commits. */

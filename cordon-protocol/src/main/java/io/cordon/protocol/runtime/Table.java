@@ -18,7 +18,9 @@ public enum Table {
 
   MANAGEMENT_HISTORY(40),
   EVIDENCE(41),
-  LISTED_EVIDENCE(42);
+  LISTED_EVIDENCE(42),
+  FEED_POSITION(43),
+  STATE_PROOF(44);
 
   private final int diskId;
 

@@ -2,14 +2,17 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.proto.BackupRequest;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.store.ConfigStore;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,45 @@ class BackupWithoutValidatorTest {
   }
 
   @Test
+  void theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange() {
+    startCluster();
+    simulation.faults.sendOperatorChange(
+        OperatorAction.newBuilder()
+            .setPutClient(keys.getGenesis().getClients(0).toBuilder().setRevoked(true))
+            .build());
+    simulation.runForMs(10_000);
+    standby.crash();
+    restartWithDurableWrites();
+
+    StateProof proof = calls.sendQuery(host, BackupRequest.newBuilder()).getStateProof();
+    assertThat(proof.hasCertificate()).as("the host has a proof").isTrue();
+    assertThat(new SnapshotReader(proof.getClusterState()).getConfig().getClientOverridesList())
+        .singleElement()
+        .matches(Client::getRevoked);
+  }
+
+  @Test
+  void thePreviousKeyOfARotationIsRefusedWithoutAFeed() {
+    startCluster();
+    Client client = keys.getGenesis().getClients(BACKUP_CLIENT);
+    OperatorAction.Builder action = OperatorAction.newBuilder();
+    action
+        .getRotateClientKeyBuilder()
+        .setOverlapSeconds(3_600)
+        .setClient(
+            client.toBuilder()
+                .setPreviousPublicKey(client.getPublicKey())
+                .setPublicKey(keys.getGenesis().getMembership().getHosts(0).getPublicKey()));
+    simulation.faults.sendOperatorChange(action.build());
+    simulation.runForMs(10_000);
+    assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_UNSPECIFIED);
+    standby.crash();
+    restartWithDurableWrites();
+
+    assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC);
+  }
+
+  @Test
   void aRevokedKeyStaysRefused() {
     FailureCaseTest.runUnderLoad(
         simulation,
@@ -80,10 +122,14 @@ class BackupWithoutValidatorTest {
     assertThat(queryRefusalReason()).isEqualTo(RefusalReason.REFUSAL_REASON_UNAVAILABLE);
   }
 
-  private void revokeKeyWhileIdle() {
+  private void startCluster() {
     simulation.cluster.startAll(simulation::createHandler);
     simulation.waitUntilServing("the start", /* outage= */ false);
     simulation.runForMs(30_000);
+  }
+
+  private void revokeKeyWhileIdle() {
+    startCluster();
     revokeBackupKey();
     assertThat(simulation.cluster.runUntil(this::isBackupKeyRevoked, 10_000)).isTrue();
     standby.crash();

@@ -10,6 +10,7 @@ import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.HostFailureException;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -17,6 +18,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Corroboration;
@@ -53,6 +55,8 @@ class RollbackTest {
   private SimulatedCluster cluster;
   private int evidenceMessageCount;
   private int requestCount;
+  private ByteString payload =
+      ByteString.copyFrom(new PrescriptionRequest.Get("RX").encode().payload());
 
   @ParameterizedTest
   @CsvSource({"1, 12000, 1000", "1, 1000, 45000", "3, 12000, 12000"})
@@ -119,6 +123,57 @@ class RollbackTest {
     assertThat(outcomes).singleElement().isNotInstanceOf(Outcome.Certified.class);
     assertThat(evidenceMessageCount).isZero();
     assertThat(haltedHosts).hasSize(7).noneMatch(roster::isStandby);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaHostThatReturnsLateHaltsAtEachStart(boolean othersRestart) {
+    SimulatedHost survivor = continueWithoutSurvivor();
+    if (othersRestart) {
+      List<SimulatedHost> others =
+          cluster.getHosts().stream().filter(SimulatedHost::isRunning).toList();
+      others.forEach(SimulatedHost::crash);
+      startHosts(others, false);
+      runForMs(10_000);
+    }
+
+    for (int start = 0; start < 2; start++) {
+      haltedHosts.clear();
+      startHosts(List.of(survivor), false);
+      runForMs(10_000);
+      assertThat(haltedHosts).as("halted hosts").contains(survivor.getIndex());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A host that is no standby cannot prove its history to other domains.",
+      messagePattern = "halted hosts")
+  void aReplicaHostWithALostHistoryHaltsTheOtherHostsToo() {
+    startHosts(List.of(continueWithoutSurvivor()), false);
+    runForMs(10_000);
+    assertThat(haltedHosts).as("halted hosts").hasSizeGreaterThan(1);
+  }
+
+  /** Rolls back all hosts but one, and runs until they have pruned the heights of the fork. */
+  private SimulatedHost continueWithoutSurvivor() {
+    createCluster(2);
+    List<SimulatedHost> hosts = cluster.getHosts();
+    SimulatedHost survivor = hosts.get(1);
+    List<SimulatedHost> others = hosts.stream().filter(host -> host != survivor).toList();
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images = hosts.stream().map(SimulatedHost::copyDisk).toList();
+    sendRequests(10);
+    hosts.forEach(SimulatedHost::crash);
+    others.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(others, false);
+    payload = ByteString.copyFrom(new byte[Limits.MAX_REQUEST_PAYLOAD_BYTES]);
+    for (int round = 0; round < 3; round++) {
+      runForMs(20_000);
+      sendRequests(20);
+    }
+    return survivor;
   }
 
   /** Host 6 relays the lost headers to the members, and offers conflicts as evidence. */
@@ -306,7 +361,7 @@ class RollbackTest {
             .setSessionId(client.getCore().getSessionId())
             .setRequestId(ByteString.copyFromUtf8(Integer.toString(requestCount++)))
             .setDeadlineMs(cluster.getScheduler().getWallTimeMs() + 10_000)
-            .setPayload(ByteString.copyFrom(new PrescriptionRequest.Get("RX").encode().payload()))
+            .setPayload(payload)
             .build();
     client
         .getCore()

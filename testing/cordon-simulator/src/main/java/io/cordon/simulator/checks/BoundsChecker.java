@@ -68,7 +68,7 @@ public final class BoundsChecker {
 
   private static long getKeyLimit(Table table, long copyFactor) {
     return switch (table) {
-      case CONSENSUS_STATE, STORE_OWNER, CONSENSUS_SNAPSHOTS -> 1;
+      case CONSENSUS_STATE, STORE_OWNER, CONSENSUS_SNAPSHOTS, FEED_POSITION, STATE_PROOF -> 1;
       case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE -> 100;
       case REPLICA_STATE, REPLICA_SNAPSHOTS -> 100 * copyFactor;
       case CONSENSUS_BLOCKS, MANAGEMENT_HISTORY -> 2_500;

@@ -1,0 +1,77 @@
+package io.cordon.node;
+
+import com.google.protobuf.ByteString;
+import io.cordon.consensus.TimelinePosition;
+import io.cordon.node.proto.FeedPage;
+import io.cordon.node.proto.TimelineRange;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.runtime.HistoryConflictException;
+import io.cordon.protocol.runtime.Storage;
+import io.cordon.protocol.runtime.StorageKey;
+import io.cordon.protocol.runtime.Table;
+
+/**
+ * The latest commit of the log that this host has seen. It is written before the order entries that
+ * came with it, to the same store, so it is durable whenever they are.
+ */
+final class FeedPosition {
+  private static final StorageKey KEY = new StorageKey(Table.FEED_POSITION, 0, 0);
+
+  private final Storage storage;
+  private TimelinePosition highestPosition = TimelinePosition.START;
+
+  FeedPosition(Storage storage) {
+    this.storage = storage;
+    if (storage.get(KEY) instanceof ByteString stored) {
+      highestPosition = decodePosition(Messages.parseTrusted(TimelineRange.parser(), stored));
+    }
+  }
+
+  /**
+   * Returns whether the sender of {@code page} has reached this position, which then advances.
+   *
+   * @throws HistoryConflictException if the sender's log has other commits in its place
+   */
+  boolean advanceToPage(FeedPage page) {
+    TimelinePosition position = TimelinePosition.START;
+    for (TimelineRange timeline : page.getTimelinesList()) {
+      position = decodePosition(timeline);
+      if (position.contradictsPosition(highestPosition)) {
+        throw new HistoryConflictException(
+            "the validator's commit %d is of another history than this host's commit %d"
+                .formatted(position.lastCommitIndex(), highestPosition.lastCommitIndex()));
+      }
+    }
+    if (position.lastCommitIndex() < highestPosition.lastCommitIndex()) {
+      return false;
+    }
+    highestPosition = position;
+    if (ordersHeights(page)) {
+      storage.put(KEY, encodePosition(position).toByteString());
+    }
+    return true;
+  }
+
+  static TimelineRange encodePosition(TimelinePosition position) {
+    return TimelineRange.newBuilder()
+        .setId(position.timelineId())
+        .setFirstCommitIndex(position.firstCommitIndex())
+        .setLastCommitIndex(position.lastCommitIndex())
+        .build();
+  }
+
+  private static TimelinePosition decodePosition(TimelineRange timeline) {
+    return new TimelinePosition(
+        timeline.getId(), timeline.getFirstCommitIndex(), timeline.getLastCommitIndex());
+  }
+
+  /** After a full update, replicas fetch the entries up to its heads from their groups. */
+  private static boolean ordersHeights(FeedPage page) {
+    return page.getUpdatesList().stream()
+        .anyMatch(
+            update ->
+                update.getFull()
+                    || update.getGroupsList().stream()
+                        .anyMatch(group -> group.getEntriesCount() > 0));
+  }
+}

@@ -1,0 +1,16 @@
+# A host that returned with a lost history deleted it
+
+**Found by** a model, on real processes. Four standbys returned to earlier disks and served for a minute. A host that is no standby then came back with the only copies of 20 confirmed writes. It did not halt, and deleted its copies after balancing had given it new ones. Where it did halt, the runbook's backup failed unless a standby of its history had survived too.
+
+| part | cause | fix |
+|---|---|---|
+| No halt | Its position in the log was in memory only. After a restart only the order hashes could show the conflict, and peers prune those. | `FeedPosition` stores the position before the order entries that came with it. A page lists all 64 timelines, so later restarts of the others hide nothing. |
+| No backup | A backup needs a certified cluster state, for the clients, the keys and the service, and only standbys had one | `StateProofCopy` keeps one on every other host, and `backup --source` uses it if no standby answers |
+
+**Rejected on paper.** Telling operators to start a rolled-back standby gives the backup the other history's clients. A backup that starts from the genesis file would revive revoked keys.
+
+**Still open.** Only that host halts. The others continue without the writes until operators react to its exit, because no domain believes one host of another, and the stored cluster state says nothing about timelines. Making them halt needs a certificate of a commit after the fork on every host, which was not built. `RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` is the expected failure.
+
+**Tests.** `RollbackTest.aReplicaHostThatReturnsLateHaltsAtEachStart` and `BackupWithoutValidatorTest.theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange` failed without the fixes. Both of the finder's scripts pass.
+
+**Cost.** One unsynced record of about 50 bytes for each page with order entries, and about 16 bytes a page for each timeline. Each host downloads the cluster state after a start, an epoch or an operator change, and hourly. The data directory has two new tables, so an earlier release refuses it. After `--resume-after-state-loss`, a host that saw commits which the resumed log lacks now halts at every start, not only while it runs.
