@@ -52,7 +52,8 @@ final class ChangePrepareCommand implements Callable<Integer> {
       names = "--allow-loss",
       split = ",",
       paramLabel = "OBJECT",
-      description = "Remove hosts although they may have the last copies of these objects.")
+      description =
+          "Remove hosts although they may have the last copies of these objects, and let these objects serve although f domains hold every copy.")
   List<Integer> allowedLossObjects = new ArrayList<>();
 
   @Mixin ForceOptions checks;

@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.gateway.Json;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.ClusterIdentity;
@@ -51,6 +52,7 @@ final class NewClusterReport {
     if (cluster.getGenesisRoster().getMaxFaulty() == 0) {
       warnings.add("with fewer than 4 domains, no domain may fail or be compromised");
     }
+    RequiredHolders.describeWaiver(genesis).ifPresent(warnings::add);
     int domainCount = cluster.getGenesisRoster().getDomainCount();
     if (genesis.getObjectsList().stream().anyMatch(o -> o.getReplicaCount() == domainCount)) {
       warnings.add("a group spans every domain, so a lost domain's replica cannot be replaced");

@@ -1,7 +1,9 @@
 package io.cordon.cli;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.cluster.state.Placement;
+import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.operations.plan.PlanReport;
 import io.cordon.protocol.InvalidMessageException;
@@ -66,6 +68,8 @@ final class PlanCommand implements Callable<Integer> {
             : IntStream.rangeClosed(1, Math.max(1, roster.getMaxFaulty())).boxed().toList();
     ObjectNode report =
         new PlanReport(roster, Placement.createPlacement(genesis)).buildReport(sizes, exhaustive);
+    ArrayNode warnings = report.putArray("warnings");
+    RequiredHolders.describeWaiver(genesis).ifPresent(warnings::add);
     output.printReport(report, PlanReport.formatReport(report));
     return CordonCommand.EXIT_SUCCESS;
   }

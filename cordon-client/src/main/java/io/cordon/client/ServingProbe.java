@@ -1,5 +1,6 @@
 package io.cordon.client;
 
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.View;
@@ -52,6 +53,9 @@ final class ServingProbe {
     Map<Integer, HostStatus> statuses = queries.queryHosts(deadline.limitTo(QUERY_TIMEOUT_MS));
     boolean allMembersServe = true;
     for (int object = 0; object < state.getObjectCount(); object++) {
+      if (Views.getLearners(state.getGlobalState(), object).getLacksHolders()) {
+        throw new IOException(Copies.describeMissingHolders(object, state.getRoster()));
+      }
       View view = state.getView(object);
       long servingCount =
           view.getMembersList().stream()

@@ -25,6 +25,7 @@ import io.cordon.cluster.state.AcceptedRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.CommitChanges;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -110,6 +111,7 @@ public final class ClusterStateMachine {
   public ClusterStateMachine(ClusterIdentity cluster) {
     this(cluster, null);
     getInitialRecords().forEach(record -> state.addRecord(record.toBuilder()));
+    ConfirmedHolders.recordGenesis(state);
   }
 
   private ClusterStateMachine(ClusterIdentity cluster, @Nullable StateRecord record) {

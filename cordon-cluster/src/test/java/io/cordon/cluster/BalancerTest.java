@@ -6,6 +6,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -104,6 +105,16 @@ class BalancerTest {
     model.runUntil(() -> countCopies(ADDED_HOST) == 0, 2_500);
     model.runUntil(() -> model.hasCopies(5), 20_000);
     assertThat(model.runUntil(() -> countCopies(ADDED_HOST) > 0, 70_000)).isGreaterThan(57_000);
+  }
+
+  @Test
+  void theCertifiedStateListsASuccessorApartFromTheLearners() {
+    int object = startMove();
+
+    ObjectLearners learners = driver.machine.createSnapshot().globalState().getLearners(object);
+
+    assertThat(learners.getSuccessorHostsList()).containsExactly(ADDED_HOST);
+    assertThat(learners.getIncompleteHostsList()).isEmpty();
   }
 
   @Test

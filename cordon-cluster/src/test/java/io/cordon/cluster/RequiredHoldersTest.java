@@ -70,8 +70,10 @@ class RequiredHoldersTest {
   }
 
   @Test
-  void aConfigurationWithoutRoomForTheCopiesSettlesWithoutThem() {
+  void aConfigurationWithRoomForOnlyFPlusOneCopiesSettlesWithThose() {
     startCluster(/* capacity= */ 5);
+    assertThat(listGroups())
+        .allMatch(group -> Views.countCompleteCopies(group) == REQUIRED_COUNT - 1);
 
     assertThat(listGroups()).allMatch(group -> group.getSettledHeight() >= 1);
   }
@@ -91,6 +93,20 @@ class RequiredHoldersTest {
     assertThat(new ChangeDriver(driver).applyChange(change)).contains("capacity for 6 copies");
     IntStream.range(0, OBJECT_COUNT).forEach(change::addAllowLossOfObjects);
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+  }
+
+  @Test
+  void theCertifiedStateHasTheSizeThatAGroupHasNotReachedYet() {
+    driver = LogDriver.startGroupWithLearners(4, 1, 3, /* learnerCount= */ 0);
+    driver.joinFilter = _ -> false;
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change.addActionsBuilder().getSetReplicaCountBuilder().setReplicaCount(4);
+
+    assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+
+    assertThat(driver.clusterState.getGroup(0).getView().getReplicaCount()).isEqualTo(3);
+    assertThat(driver.machine.createSnapshot().globalState().getLearners(0).getTargetReplicaCount())
+        .isEqualTo(4);
   }
 
   private void assertSettledWithRequiredCopies() {

@@ -1,6 +1,7 @@
 package io.cordon.node;
 
 import io.cordon.cluster.state.MissingCopies;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
@@ -99,6 +100,9 @@ final class RebuildMonitor {
     GlobalState.Builder globalState = clusterState.getGlobalState().toBuilder();
     List<View> views = new ArrayList<>();
     for (Group group : clusterState.listGroups()) {
+      if (group.getLacksHolders() && Views.isPlacedOn(group, context.host())) {
+        return Copies.describeMissingHolders(views.size(), clusterState.getRoster());
+      }
       ObjectLearners.Builder learners = globalState.addLearnersBuilder();
       for (Member learner : group.getCandidatesList()) {
         CompleteLearner complete = Views.findCompleteLearner(group, learner.getReplicaId());

@@ -24,4 +24,10 @@ public final class Copies {
   public static int getCopyCount(Parameters parameters, Roster roster, int replicaCount) {
     return getCopyCount(parameters, roster.getActiveDomains().size(), replicaCount);
   }
+
+  /** Returns why an object with {@code lacks_holders} refuses requests. */
+  public static String describeMissingHolders(int object, Roster roster) {
+    return "object %d refuses requests until %d domains have a complete copy, because %d could delete it"
+        .formatted(object, roster.getMaxFaulty() + 1, roster.getMaxFaulty());
+  }
 }

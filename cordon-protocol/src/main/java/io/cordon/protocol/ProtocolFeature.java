@@ -78,7 +78,13 @@ public enum ProtocolFeature {
   LEARNERS(4),
 
   /** Order entries mark the heights of an older jar that no earlier release has executed. */
-  REQUEST_ISOLATION(5);
+  REQUEST_ISOLATION(5),
+  /** An object orders no request until f + 1 domains have held its state, unless that is waived. */
+  CONFIRMED_HOLDERS(5),
+  /** A vacancy expires the learners that have stopped reporting. */
+  VACANCY_EXPIRY(5),
+  /** The certified state lists successors, and the sizes to which groups grow. */
+  CERTIFIED_TARGETS(5);
 
   private final int firstVersion;
 

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
@@ -127,6 +128,11 @@ final class RequestIntake {
     }
     if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {
       return Proposer.NO_QUORUM;
+    }
+    if (context.clusterState.getGroup(call.getObject()).getLacksHolders()) {
+      return new Rejection(
+          RefusalReason.REFUSAL_REASON_UNAVAILABLE,
+          Copies.describeMissingHolders(call.getObject(), context.clusterState.getRoster()));
     }
     if (rates.get(call.getClient()) instanceof ClientRate rate
         && context.getNowMs() < rate.refusedUntilMs) {

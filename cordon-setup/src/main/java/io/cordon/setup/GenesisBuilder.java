@@ -2,6 +2,7 @@ package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.GenesisValidator;
+import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -80,6 +81,7 @@ public final class GenesisBuilder {
             .build();
     try {
       GenesisValidator.validateGenesis(genesis);
+      RequiredHolders.validateCapacity(genesis);
     } catch (InvalidMessageException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

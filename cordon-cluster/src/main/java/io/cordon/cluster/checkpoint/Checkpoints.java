@@ -13,6 +13,7 @@ import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.Endorsements;
@@ -299,6 +300,7 @@ public final class Checkpoints {
    * not pending, so they count toward no limit.
    */
   public void settleCheckpoints(GroupState group) {
+    ConfirmedHolders.updateGroup(state, group);
     CheckpointSet checkpoints = group.checkpoints;
     long settledHeight = checkpoints.getSettled().getHeight();
     if (!finalizeCheckpoints(group) && !checkpoints.awaitsCopies()) {

@@ -76,7 +76,7 @@ public record ChangeContext(
               .setObject(group.object)
               .setTargetCount(group.placement.getTargetCount())
               .addAllFormerHosts(listFormerHosts(group));
-      RedundancyLoss loss = RemovalBudget.getUnsettledLoss(group);
+      RedundancyLoss loss = group.getUnsettledLoss();
       if (!loss.equals(RedundancyLoss.getDefaultInstance())) {
         transition.setUnsettledLoss(loss);
       }
@@ -130,7 +130,7 @@ public record ChangeContext(
         group.checkpoints.getLatestHeight(),
         group.placement.getTargetCount(),
         listFormerHosts(group),
-        RemovalBudget.getUnsettledLoss(group));
+        group.getUnsettledLoss());
   }
 
   /** One member can have markers ordered without a quorum, and they hold no request. */

@@ -5,6 +5,7 @@ import io.cordon.cluster.checkpoint.LostBatches;
 import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.upgrade.ReleasedSchemas;
@@ -170,6 +171,10 @@ public final class OperatorChanges {
     state.addRecord(ManagementRecord.newBuilder().setOperatorChange(outcome));
     if (plan != null) {
       applyPlan(plan, change.getChange());
+      change
+          .getChange()
+          .getAllowLossOfObjectsList()
+          .forEach(object -> ConfirmedHolders.recordWaiver(state, object));
     }
   }
 

@@ -23,13 +23,6 @@ import java.util.stream.Stream;
  * @param planned the membership after the change
  */
 record RemovalBudget(Roster current, Roster planned) {
-  /** Returns the loss that no settled checkpoint of {@code group} has repaired yet. */
-  static RedundancyLoss getUnsettledLoss(GroupState group) {
-    return group.checkpoints.getSettled().getHeight() > group.placement.getRedundancyLossHeight()
-        ? RedundancyLoss.getDefaultInstance()
-        : group.placement.getRedundancyLoss();
-  }
-
   /** Adds the change's loss to every object, and requests the checkpoints that repair it. */
   void recordLoss(ClusterState state) {
     RedundancyLoss loss = computeLoss();
@@ -40,7 +33,7 @@ record RemovalBudget(Roster current, Roster planned) {
     for (GroupState group : state.groups) {
       group
           .placement
-          .setRedundancyLoss(mergeLosses(getUnsettledLoss(group), loss))
+          .setRedundancyLoss(mergeLosses(group.getUnsettledLoss(), loss))
           .setRedundancyLossHeight(group.chain.getHeight());
       group.chain.checkpointRequired = true;
       // A storage vote names no host, and a removed endorser's must not count for a later height.

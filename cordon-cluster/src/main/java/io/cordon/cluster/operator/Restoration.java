@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
@@ -65,5 +66,6 @@ final class Restoration {
                     .setRestored(true)));
     state.changes.getGroupUpdate(group).addEntries(entry);
     state.changes.markViewChanged(group);
+    ConfirmedHolders.recordRestore(state, group);
   }
 }

@@ -3,6 +3,7 @@ package io.cordon.cluster.ordering;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -275,7 +276,7 @@ public final class Ordering {
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
     boolean stored = hasQuorum && hasEnoughHolders(group, key, voterMask, voters);
-    boolean throttled = stored && isThrottled(group);
+    boolean throttled = stored && (group.placement.getLacksHolders() || isThrottled(group));
     if (stored && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
       appendEntry(
@@ -347,7 +348,8 @@ public final class Ordering {
     if (uncovered
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
-        && state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs) {
+        && (ConfirmedHolders.needsCheckpoint(group)
+            || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs)) {
       orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
     }
   }

@@ -63,12 +63,21 @@ final class LearnerPlanner {
       if (candidate.getState() == State.SPARE
           && Candidates.isComplete(candidate)
           && nowMs - candidate.getCaughtUpMs() > state.timeouts.suspicionMs
-          && lacksReports(group)) {
+          && (lacksReports(group) || blocksVacancy(group, candidate))) {
         Candidates.transitionTo(State.EXPIRED, state, group, candidate);
         // Otherwise learners could cause transfers without end by reporting now and then.
         group.placement.setNextTrimMs(nowMs + state.timeouts.decayMs);
       }
     }
+  }
+
+  /**
+   * A learner that lags and sends no report cannot join, and occupies its domain until it expires.
+   */
+  private boolean blocksVacancy(GroupState group, CandidateRecord.Builder learner) {
+    return state.isEnabled(ProtocolFeature.VACANCY_EXPIRY)
+        && state.getActiveMs() - learner.getLastReportMs() > state.timeouts.suspicionMs
+        && Demand.computeDemand(state, group).vacancyCount() > 0;
   }
 
   /** A silent member keeps a checkpoint from becoming final, so a certified one counts too. */
@@ -207,7 +216,7 @@ final class LearnerPlanner {
   /** Returns whether settling has waited long for a learner's transfer, which may be feigned. */
   private boolean isFillOverdue(GroupState group) {
     long overdueMs = state.getActiveMs() - state.timeouts.fillMs;
-    return group.checkpoints.awaitsCopies()
+    return (group.checkpoints.awaitsCopies() || group.placement.getLacksHolders())
         && countMissingCopies(group) > 0
         && group.candidates.stream()
             .anyMatch(

@@ -13,6 +13,7 @@ import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.PayloadLimits;
@@ -147,11 +148,25 @@ public final class ClusterState {
         : replicaCount + cluster.getParameters().getSpareCount();
   }
 
-  /** Returns how many domains must have a complete copy of a checkpoint before it settles. */
+  /**
+   * Returns how many domains must have a complete copy of a checkpoint before it settles: f + 2, or
+   * f + 1 without the capacity for that, or 0 if operators have waived it.
+   */
   public int getRequiredHolderCount(GroupState group) {
-    return isEnabled(ProtocolFeature.LEARNERS) && getCopyCount(group) >= requiredHolderCount
+    if (!isEnabled(ProtocolFeature.LEARNERS)
+        || getCopyCount(group) < Endorsements.getRequiredDomainCount(roster)) {
+      return 0;
+    }
+    return hasCopyCapacity()
+            || !isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)
+            || group.placement.getHoldersWaived()
         ? requiredHolderCount
-        : 0;
+        : roster.getMaxFaulty() + 1;
+  }
+
+  /** Returns whether the hosts' capacity suffices for f + 2 copies of every object. */
+  boolean hasCopyCapacity() {
+    return requiredHolderCount > 0;
   }
 
   public void recordLoad(GroupState group, int batchKib) {
@@ -259,7 +274,10 @@ public final class ClusterState {
   public GlobalState buildCertifiedGlobalState() {
     GlobalState.Builder globalState = buildGlobalState().toBuilder();
     if (isEnabled(ProtocolFeature.LEARNERS)) {
-      groups.forEach(group -> globalState.addLearners(group.buildLearners()));
+      groups.forEach(
+          group ->
+              globalState.addLearners(
+                  group.buildLearners(isEnabled(ProtocolFeature.CERTIFIED_TARGETS))));
     }
     return globalState.build();
   }

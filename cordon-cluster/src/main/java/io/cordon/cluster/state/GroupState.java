@@ -17,6 +17,7 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ObjectViews;
+import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -267,8 +268,22 @@ public final class GroupState {
     return domains.cardinality();
   }
 
-  ObjectLearners buildLearners() {
-    ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+  /** Returns the loss by operator changes that no settled checkpoint has repaired yet. */
+  public RedundancyLoss getUnsettledLoss() {
+    return checkpoints.getSettled().getHeight() > placement.getRedundancyLossHeight()
+        ? RedundancyLoss.getDefaultInstance()
+        : placement.getRedundancyLoss();
+  }
+
+  ObjectLearners buildLearners(boolean withTargets) {
+    ObjectLearners.Builder learners =
+        ObjectLearners.newBuilder().setLacksHolders(placement.getLacksHolders());
+    if (withTargets) {
+      successors.values().forEach(other -> learners.addSuccessorHosts(other.getMember().getHost()));
+      if (placement.getTargetCount() != getView().getReplicaCount()) {
+        learners.setTargetReplicaCount(placement.getTargetCount());
+      }
+    }
     for (CandidateRecord.Builder candidate : candidates) {
       if (Candidates.hasCurrentCopy(candidate)) {
         learners.addCompleteHosts(candidate.getMember().getHost());
@@ -319,6 +334,7 @@ public final class GroupState {
             .setView(getView())
             .setSettledHeight(checkpoints.getSettled().getHeight())
             .setUrgent(placement.getUrgent())
+            .setLacksHolders(placement.getLacksHolders())
             .setQuorumAtRisk(placement.getQuorumAtRisk())
             .addAllCheckpoints(getListedCheckpoints());
     checkpoints.addDisputes(group);

@@ -50,7 +50,10 @@ public record MissingCopies(
   }
 
   private int getCopyCount(View view) {
-    return Copies.getCopyCount(parameters, roster, view.getReplicaCount());
+    return Copies.getCopyCount(
+        parameters,
+        roster,
+        Math.max(view.getReplicaCount(), getLearners(view).getTargetReplicaCount()));
   }
 
   private boolean awaitsCopy(View view, BitSet freeDomains) {

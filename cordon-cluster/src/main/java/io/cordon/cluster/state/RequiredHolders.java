@@ -1,12 +1,16 @@
 package io.cordon.cluster.state;
 
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Genesis;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * The domains that must hold a checkpoint before anything below it is deleted. The count follows
- * from the operators' configuration alone, so no report, fault or exclusion waives it.
+ * from the operators' configuration alone, so no report, fault or exclusion lowers it.
  */
 public final class RequiredHolders {
   private RequiredHolders() {}
@@ -26,5 +30,47 @@ public final class RequiredHolders {
         Arrays.stream(capacities).map(capacity -> Math.min(capacity, objectCount)).sum();
     int requiredCount = Endorsements.getRequiredDomainCount(roster);
     return copyCount >= (long) requiredCount * objectCount ? requiredCount : 0;
+  }
+
+  /**
+   * Describes the objects for which the {@code copy_count} of {@code genesis} waives the f + 2
+   * copies.
+   */
+  public static Optional<String> describeWaiver(Genesis genesis) {
+    Roster roster = new Roster(genesis.getMembership());
+    long waivedCount = countWaivedObjects(genesis, roster);
+    return waivedCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "copy_count is %d, so %d objects confirm writes with fewer than the %d complete copies that protect them from deletion by %d compromised domains and one lost disk"
+                .formatted(
+                    genesis.getParameters().getCopyCount(),
+                    waivedCount,
+                    Endorsements.getRequiredDomainCount(roster),
+                    roster.getMaxFaulty()));
+  }
+
+  /**
+   * Throws unless the hosts have the capacity for f + 2 copies, or {@code copy_count} waives them.
+   */
+  public static void validateCapacity(Genesis genesis) throws InvalidMessageException {
+    Roster roster = new Roster(genesis.getMembership());
+    if (roster.getMaxFaulty() > 0
+        && countRequiredHolders(roster, genesis.getObjectsCount()) == 0
+        && countWaivedObjects(genesis, roster) < genesis.getObjectsCount()) {
+      int requiredCount = Endorsements.getRequiredDomainCount(roster);
+      throw new InvalidMessageException(
+          "the hosts lack the capacity for %d copies of each object, which protect it from deletion by %d compromised domains; raise capacity, or accept that risk with a copy_count and replicas below %d",
+          requiredCount, roster.getMaxFaulty(), requiredCount);
+    }
+  }
+
+  private static long countWaivedObjects(Genesis genesis, Roster roster) {
+    return genesis.getObjectsList().stream()
+        .filter(
+            object ->
+                Copies.getCopyCount(genesis.getParameters(), roster, object.getReplicaCount())
+                    < Endorsements.getRequiredDomainCount(roster))
+        .count();
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Cause;
@@ -74,6 +75,7 @@ public final class Epochs {
     if (state.isEnabled(ProtocolFeature.REMOVAL_CHECKS)) {
       state.operators.setRemovedExclusionCount(countRemovedExclusions(previous, roster));
     }
+    ConfirmedHolders.recordEpoch(state, previous);
     suspicion.startEpoch();
   }
 

@@ -2,6 +2,7 @@ package io.cordon.cluster.upgrade;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -64,7 +65,9 @@ public final class VersionActivation {
     if (!state.isEnabled(ProtocolFeature.LEARNERS)) {
       state.progress.setCapacityUpgradePending(true);
     }
+    int previousVersion = state.operators.getProtocolVersion();
     state.operators.setProtocolVersion(version);
+    ConfirmedHolders.recordActivation(state, previousVersion);
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
     state.changes.markGlobalStateChanged();

@@ -2,6 +2,7 @@ package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.replica.RequestSummary;
 import java.util.ArrayList;
@@ -112,6 +113,12 @@ final class HealthSummary {
     if (failedCount > 0) {
       addFinding(
           Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
+    }
+    long waitingCount = overview.groups().stream().filter(Group::getLacksHolders).count();
+    if (waitingCount > 0) {
+      addFinding(
+          Severity.NOT_SERVING,
+          "Objects that refuse requests until f + 1 domains have a copy: " + waitingCount);
     }
     // The only host of a domain is its validator, whose absence shows without a report.
     if (overview.inGracePeriod()

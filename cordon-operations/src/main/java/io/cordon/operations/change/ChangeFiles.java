@@ -173,7 +173,7 @@ public final class ChangeFiles {
     }
     if (change.getAllowLossOfObjectsCount() > 0) {
       lines.add(
-          "  allow_loss_of_objects: the removed hosts may have the last copies of objects "
+          "  allow_loss_of_objects: the removed hosts may have the last copies, or f domains all copies, of objects "
               + change.getAllowLossOfObjectsList());
     }
     return lines;

@@ -176,6 +176,7 @@ public final class PlanReport {
     report.path("domains").forEach(domain -> domains.addRow(domain.valueStream().toArray()));
     lines.addAll(domains.formatLines());
     addExposureLines(report, lines);
+    report.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asText()));
     return lines;
   }
 

@@ -32,7 +32,7 @@ record HealthCheck(JsonNode report, List<String> ignoredHosts) {
 
   private void checkGroup(JsonNode group, long toleratedCount, List<String> problems) {
     int memberCount = group.path("members").size();
-    int replicaCount = group.path("replica_count").asInt();
+    int replicaCount = group.path("target_replica_count").asInt();
     int completeCount = group.path("complete_copy_count").asInt();
     int copyCount = group.path("copy_count").asInt();
     boolean hasIncompleteLearner =
@@ -42,6 +42,7 @@ record HealthCheck(JsonNode report, List<String> ignoredHosts) {
             .anyMatch(
                 learner ->
                     !learner.path("complete").asBoolean()
+                        && !learner.path("successor").asBoolean()
                         && !isIgnored(learner.path("host").asText()));
     if (hasIncompleteLearner
         || memberCount < Math.min(replicaCount, completeCount)

@@ -267,10 +267,14 @@ final class StatusReport {
   private void addLearners(ObjectNode group, View view) {
     ObjectLearners learners = Views.getLearners(globalState, view.getObject());
     int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
-    int expectedCount =
-        Copies.getCopyCount(cluster.getParameters(), roster, view.getReplicaCount());
+    int targetCount = Math.max(view.getReplicaCount(), learners.getTargetReplicaCount());
+    int expectedCount = Copies.getCopyCount(cluster.getParameters(), roster, targetCount);
+    if (learners.getLacksHolders()) {
+      problems.add(Copies.describeMissingHolders(view.getObject(), roster));
+    }
     ArrayNode entries =
         group
+            .put("target_replica_count", targetCount)
             .put("copy_count", expectedCount)
             .put("complete_copy_count", copyCount)
             .put("copies_complete", copyCount >= expectedCount)
@@ -281,6 +285,15 @@ final class StatusReport {
     learners
         .getIncompleteHostsList()
         .forEach(host -> entries.addObject().put("host", getHostName(host)).put("complete", false));
+    learners
+        .getSuccessorHostsList()
+        .forEach(
+            host ->
+                entries
+                    .addObject()
+                    .put("host", getHostName(host))
+                    .put("complete", false)
+                    .put("successor", true));
   }
 
   /** A view keeps members that cannot serve until they are convicted, or if it has no others. */

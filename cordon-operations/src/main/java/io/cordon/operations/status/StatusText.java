@@ -103,7 +103,7 @@ final class StatusText {
     int omittedCount = 0;
     for (JsonNode group : groups) {
       JsonNode members = group.path("members");
-      int replicaCount = group.path("replica_count").asInt();
+      int replicaCount = group.path("target_replica_count").asInt();
       if (groups.size() > MAX_FULL_LIST_LENGTH
           && members.size() == replicaCount
           && group.path("copies_complete").asBoolean()) {

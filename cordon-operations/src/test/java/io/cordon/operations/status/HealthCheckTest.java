@@ -16,7 +16,7 @@ class HealthCheckTest {
           {"problems": [],
            "hosts": [{"name": "a1", "domain": "a", "state": "active", "reported": {"not_ready_reason": ""}},
                      {"name": "b1", "domain": "b", "state": "excluded"}],
-           "groups": [{"object": 0, "members": [{}], "replica_count": 1, "learners": [],
+           "groups": [{"object": 0, "members": [{}], "target_replica_count": 1, "learners": [],
                        "complete_copy_count": 3, "copy_count": 3}]}
           """
               .getBytes(UTF_8));
@@ -47,6 +47,25 @@ class HealthCheckTest {
     report.withArray("/groups/0/learners").addObject().put("host", "c1").put("complete", false);
 
     assertThat(listProblems("a1")).hasSize(2);
+  }
+
+  @Test
+  void aSuccessorIsNoMissingCopy() {
+    report
+        .withArray("/groups/0/learners")
+        .addObject()
+        .put("host", "c1")
+        .put("complete", false)
+        .put("successor", true);
+
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void aGroupMustHaveTheSizeThatOperatorsAskedFor() {
+    report.withObject("/groups/0").put("replica_count", 1).put("target_replica_count", 2);
+
+    assertThat(listProblems()).singleElement().asString().contains("1 of 2 members");
   }
 
   private List<String> listProblems(String... ignoredHosts) {
