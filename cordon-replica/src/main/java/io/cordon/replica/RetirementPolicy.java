@@ -40,7 +40,7 @@ final class RetirementPolicy {
     if (copy.store.snapshots.isDamaged()) {
       return "its pages are damaged";
     }
-    long stallMs = copy.role.isMember() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS;
+    long stallMs = copy.role.isHolder() ? MEMBER_STALL_MS : CANDIDATE_STALL_MS;
     if (lacksHistory(copy, stallMs)) {
       return "no peer supplies the history up to the certified checkpoint";
     }

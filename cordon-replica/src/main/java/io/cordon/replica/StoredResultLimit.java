@@ -88,7 +88,7 @@ final class StoredResultLimit {
     long totalBytes = 0;
     boolean exceedsShare = false;
     for (Replica copy : replicas.listCopies()) {
-      if (copy.role.isMember()
+      if (RetirementPolicy.isActive(copy)
           && copy.checkpoints.findState(copy.role.getLatestCheckpoint().getHeight())
               instanceof ObjectState certified) {
         proof
@@ -134,7 +134,7 @@ final class StoredResultLimit {
     long logTimeMs = context.clusterState.getLogTimeMs();
     return shareBytes > 0
         && replicas.listCopies().stream()
-                .filter(copy -> copy.role.isMember())
+                .filter(RetirementPolicy::isActive)
                 .mapToLong(copy -> copy.clientResults.getByteCount(client, logTimeMs))
                 .sum()
             < shareBytes;
@@ -166,7 +166,7 @@ final class StoredResultLimit {
       copyCount = copies.size();
       usedBytes =
           copies.stream()
-              .filter(copy -> copy.role.isMember())
+              .filter(RetirementPolicy::isActive)
               .mapToLong(Replica::getStateBytes)
               .sum();
     }

@@ -74,13 +74,19 @@ final class TransferServer {
     ChunkReply.Builder reply = ChunkReply.newBuilder().setRequest(request);
     // Only a group without a quorum has reported candidates.
     Member reported = candidateReports.findCandidate(request.getObject(), host);
+    boolean mayHaveState = false;
     for (Replica replica : replicas.getCopies(request.getObject())) {
       Member requester =
           reported != null ? reported : findRequester(replica.role, host, request.getHeight());
+      ObjectState state =
+          requester == null
+              ? null
+              : replica.checkpoints.pinState(
+                  host, request.getHeight(), request.getStateRoot(), context.getNowMs());
+      // A copy that does not list the requester may do so after its next update.
+      mayHaveState |= requester == null || state != null;
       if (requester != null
-          && replica.checkpoints.pinState(
-                  host, request.getHeight(), request.getStateRoot(), context.getNowMs())
-              instanceof ObjectState state
+          && state != null
           && !request.getPinOnly()
           && quotas.tryAdmitChunk(
               requester,
@@ -99,7 +105,7 @@ final class TransferServer {
       }
     }
     if (!request.getPinOnly()) {
-      sendReply(host, reply);
+      sendReply(host, reply.setStateMissing(!mayHaveState));
     }
   }
 

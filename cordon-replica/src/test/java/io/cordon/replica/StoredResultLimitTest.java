@@ -3,11 +3,13 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,7 @@ class StoredResultLimitTest {
   private static final int MIN_RESULT_BYTES = 80;
   private static final int RETENTION_MS = 60_000;
 
-  private final ReplicaHarness harness =
+  private ReplicaHarness harness =
       new ReplicaHarness(ReplicaHarness.createBuilder(4), _ -> InitialStateSource.NONE, 1);
 
   @BeforeEach
@@ -60,6 +62,38 @@ class StoredResultLimitTest {
 
     assertThat(repeat.getResult().getHeight()).isEqualTo(first.getResult().getHeight());
     assertThat(isRetainedRequestCertified()).isFalse();
+  }
+
+  /** Host 4 is a member of the first object, and a learner of the second. */
+  @Test
+  void theStateOfALearnerCountsTowardTheDiskSpace() {
+    ObjectState learnerState = TransferTest.createState(/* entryCount= */ 4);
+    harness =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(4)
+                .setReplicaCounts(5, 4)
+                .customizeGenesis(
+                    genesis ->
+                        genesis.getObjectsBuilder(1).setInitialStateRoot(learnerState.getRoot())),
+            _ -> InitialStateSource.createFromStates(_ -> Optional.of(learnerState)),
+            1);
+    activateProtocol();
+    harness.log.groups.get(1).acceptsJoins = false;
+    harness.log.groups.get(1).addCandidate(4);
+    harness.cluster.runForMs(1_000);
+    harness.getHost(4).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
+
+    long usedBytes = learnerState.getByteCount();
+    while (harness
+        .waitForReply(
+            harness.sendRequest(
+                4, harness.testCluster.signRequest(createRetainedRequest().build())))
+        .hasReceipt()) {
+      usedBytes += MIN_RESULT_BYTES;
+      assertThat(usedBytes).isLessThan(CAPACITY_BYTES);
+    }
+
+    assertThat(usedBytes).isGreaterThan(learnerState.getByteCount());
   }
 
   @Test

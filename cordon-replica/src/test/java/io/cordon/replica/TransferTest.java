@@ -87,6 +87,24 @@ class TransferTest {
     harness.waitForJoin(CANDIDATE, 2 * INITIAL_STATE.getByteCount() / bytesPerMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void aSlowDownloadContinuesWhileSourcesKeepItsUnlistedCheckpoint(int rateMbit) {
+    harness.runLoad(0, 1_500);
+    harness.group.listedCheckpointCount = 1;
+    long bytesPerMs = 125L * rateMbit;
+    limitCandidateLink(bytesPerMs);
+    harness.group.addCandidate(CANDIDATE);
+    long endMs = harness.getTimeMs() + 2 * INITIAL_STATE.getByteCount() / bytesPerMs;
+
+    while (harness.group.findMember(CANDIDATE) == null && harness.getTimeMs() < endMs) {
+      harness.incrementCounter(0);
+      harness.cluster.runForMs(500);
+    }
+
+    assertThat(harness.group.findMember(CANDIDATE)).isNotNull();
+  }
+
   @Test
   void aSourceThatReturnsAfterAnOutageTakesOverTheChunksOfSilentOnes() {
     harness = createHarness(createState(1_000), host -> host < 5);
@@ -447,7 +465,7 @@ class TransferTest {
     return createState(10_000);
   }
 
-  private static ObjectState createState(int entryCount) {
+  static ObjectState createState(int entryCount) {
     StateBuilder builder = new StateBuilder();
     byte[] value = new byte[1_000];
     for (int key = 0; key < entryCount; key++) {

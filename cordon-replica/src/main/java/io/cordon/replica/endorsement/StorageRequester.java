@@ -5,6 +5,7 @@ import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
@@ -147,17 +148,19 @@ public final class StorageRequester {
   /** Every endorser verifies all signatures and takes room in a block, so only a few are spares. */
   private List<Integer> selectEndorsers() {
     Roster roster = context.clusterState.getRoster();
-    long voterCount =
-        role.getHolders().stream().filter(holder -> !failedDomains.get(holder.getDomain())).count();
+    // A leaving member and its substitute can be in one domain.
+    List<Integer> holderDomains =
+        role.getHolders().stream().map(Member::getDomain).distinct().toList();
+    long voterCount = holderDomains.stream().filter(domain -> !failedDomains.get(domain)).count();
     long missingCount =
         Math.max(
             selector.countMissingHolders(),
             Endorsements.getRequiredDomainCount(roster) - voterCount);
     int hostCount = (int) (missingCount + ((2 + missingCount / 4) << doublingCount));
     BitSet lastDomains = (BitSet) failedDomains.clone();
-    role.getHolders().forEach(holder -> lastDomains.set(holder.getDomain()));
+    holderDomains.forEach(lastDomains::set);
     return selector
-        .selectHosts(Set.of(), hostCount + lastDomains.cardinality() - role.getHolders().size())
+        .selectHosts(Set.of(), hostCount + lastDomains.cardinality() - holderDomains.size())
         .stream()
         .sorted(Comparator.comparing(host -> lastDomains.get(roster.getDomainOf(host))))
         .limit(hostCount)

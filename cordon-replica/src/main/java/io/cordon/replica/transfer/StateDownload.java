@@ -55,6 +55,14 @@ final class StateDownload {
   private static final int PROGRESS_PERIOD_TICKS = (int) (2_000 / ReplicaContext.TICK_MS);
   private static final int MIN_CHUNKS_PER_PERIOD = 4;
 
+  /** The first chunks of 20 sources share the link, and take 21 s together at 4 Mbit/s. */
+  private static final int MAX_STALLED_PERIODS = 15;
+
+  /**
+   * Correct sources keep a checkpoint for at least this time. Later only hostile ones may have it.
+   */
+  private static final long MAX_SLOW_DOWNLOAD_MS = 120_000;
+
   /** A source keeps the checkpoint for 5 s after a request, so this allows for a 2 s pause. */
   private static final long PIN_INTERVAL_MS = 2_000;
 
@@ -73,6 +81,7 @@ final class StateDownload {
     long requestedAtMs = NEVER_MS;
     long pinnedAtMs = NEVER_MS;
     boolean corrupt;
+    boolean lacksState;
 
     /**
      * Whether its last request was refused or timed out. It then cannot reserve one of the last
@@ -114,6 +123,7 @@ final class StateDownload {
   private final Checkpoint checkpoint;
   private final Runnable onComplete;
   private final long downloadNumber;
+  private final long startedAtMs;
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
 
   /** When each missing chunk was last requested, oldest first. Empty until the count is known. */
@@ -132,7 +142,7 @@ final class StateDownload {
   private boolean paced;
 
   private boolean slow;
-  private boolean stalled;
+  private int stalledPeriodCount;
   private boolean stopped;
 
   StateDownload(
@@ -147,6 +157,7 @@ final class StateDownload {
     this.checkpoint = checkpoint;
     this.onComplete = onComplete;
 
+    startedAtMs = context.getNowMs();
     downloadNumber = context.transferPacer.registerDownload();
     if (target.hasBase()) {
       addSubtreeChunk(List.of(NodePosition.ROOT));
@@ -170,6 +181,7 @@ final class StateDownload {
     }
     int requestedIndex = reply.getRequest().getIndex();
     Long requestedAtMs = source.removeRequest(requestedIndex);
+    source.lacksState = reply.getStateMissing();
     if (reply.getChunk().isEmpty()) {
       source.window = 1;
       source.failing = true;
@@ -220,9 +232,26 @@ final class StateDownload {
     }
   }
 
-  /** Returns whether the sources need not keep the checkpoint, and are hardly supplying it. */
+  /**
+   * Returns whether the sources need not keep the checkpoint, and no correct one seems to. A low
+   * rate alone can be that of this host's link or of the sources' limits, which a new download
+   * would have too.
+   */
   boolean isAbandonedBySources() {
-    return slow && !role.getGroup().getCheckpointsList().contains(checkpoint);
+    return slow
+        && !role.getGroup().getCheckpointsList().contains(checkpoint)
+        && (stalledPeriodCount >= MAX_STALLED_PERIODS
+            || context.getNowMs() - startedAtMs > MAX_SLOW_DOWNLOAD_MS
+            || mayLackCorrectSource());
+  }
+
+  /** Returns whether a source says that it lacks the state, and at most f do not. */
+  private boolean mayLackCorrectSource() {
+    long remainingCount =
+        sources.values().stream().filter(source -> !source.lacksState && !source.corrupt).count();
+    return remainingCount <= context.clusterState.getRoster().getMaxFaulty()
+        && sources.values().stream()
+            .anyMatch(source -> source.lacksState && source.host != context.localHost);
   }
 
   /** Returns about the size of the state, or 0 until the first chunk. */
@@ -232,7 +261,7 @@ final class StateDownload {
 
   /** Returns whether no chunk has arrived since the start of the last complete period. */
   boolean isStalled() {
-    return stalled && periodChunkCount == 0;
+    return stalledPeriodCount > 0 && periodChunkCount == 0;
   }
 
   void stopDownload() {
@@ -243,7 +272,7 @@ final class StateDownload {
   private void assessProgress() {
     if (!paced || periodRequestCount >= 2 * MIN_CHUNKS_PER_PERIOD * sources.size()) {
       slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
-      stalled = periodChunkCount == 0;
+      stalledPeriodCount = periodChunkCount == 0 ? stalledPeriodCount + 1 : 0;
       periodChunkCount = 0;
       periodRequestCount = 0;
     }
