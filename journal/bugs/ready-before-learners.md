@@ -13,8 +13,9 @@ latter, as it does for `drain`: the object is below its copy count, and has an i
   suspicion timeout, because a hostile domain need never return.
 - The finder's script then still saw 3 of 4 once, because `cordon status` reads the last commit certificate. The wait now ends one checkpoint interval later. Certifying each completed learner at once
   was not built: a background fill would cause a snapshot every five commits.
+- Waiting at the first start too kept a host unready for as long as its initial learner was incomplete (`LearnerPlacementTest`). A host that has never run has lost nothing, so it is exempt.
 
 **Cost.** A host that was convicted while it was down is unready until its copies exist elsewhere. In a cluster with a copy in every domain and one host in each, that includes its purgatory. A start at
-which a learner was incomplete, such as the first, takes one checkpoint interval longer.
+which a copy was missing takes one checkpoint interval longer.
 
 **Test.** `LearnerReadinessTest` failed in all three cases without the fix.

@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.Storage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -117,7 +118,9 @@ final class RebuildMonitor {
       views.add(group.getView());
     }
     Roster roster = clusterState.getRoster();
-    return roster.isKnownHost(context.host())
+    boolean isFirstStart =
+        context.environment().getLogStorage().getOrigin() == Storage.Origin.FIRST_START;
+    return roster.isKnownHost(context.host()) && !isFirstStart
         ? findPossibleLoss(
             new MissingCopies(
                 context.cluster().getParameters(), roster, globalState.build(), views))
