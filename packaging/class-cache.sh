@@ -46,6 +46,8 @@ has_all_jars() {
 # Adds the archive to JVM_OPTIONS, and sets JAR_DIRECTORY to its copies of the jars.
 use_class_archive() {
   JAR_DIRECTORY=$CACHE_DIRECTORY/jars
+  # Child JVMs can start after the cache has been deleted.
+  JVM_OPTIONS+=("-Dcordon.installed.class.path=$(get_class_path "$1")")
   # The JVM ignores an archive that it cannot use, and must not say so on standard output.
   JVM_OPTIONS+=("-XX:SharedArchiveFile=$CACHE_DIRECTORY/$2.jsa" '-Xlog:cds*=off,aot*=off')
   # This is false on a noexec mount. Netty, unlike this provider, falls back to its jar.

@@ -17,13 +17,17 @@ final class CounterJars {
    * declarations.
    */
   static Path buildJar(Path jarFile, String stepExpression, String fields) throws IOException {
-    Path classes = Files.createTempDirectory(jarFile.getParent(), "classes");
-    Path source = classes.resolve("CounterService.java");
-    Files.writeString(
-        source,
+    return compileJar(
+        jarFile,
         Files.readString(EXAMPLE.resolve("src/example/CounterService.java"))
             .replace("count + STEP", "count + " + stepExpression)
             .replace("private static final", fields + " private static final"));
+  }
+
+  /** Writes the jar of the example, with {@code serviceSource} as its service. */
+  static Path compileJar(Path jarFile, String serviceSource) throws IOException {
+    Path classes = Files.createTempDirectory(jarFile.getParent(), "classes");
+    Path source = Files.writeString(classes.resolve("CounterService.java"), serviceSource);
     runTool(
         "javac",
         "-cp",

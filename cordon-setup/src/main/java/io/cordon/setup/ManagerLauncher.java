@@ -1,5 +1,6 @@
 package io.cordon.setup;
 
+import io.cordon.manager.ChildJvms;
 import io.cordon.manager.JvmOptions;
 import io.cordon.manager.ManagerMain;
 import java.io.IOException;
@@ -31,11 +32,11 @@ public final class ManagerLauncher {
       throws IOException {
     Path directory = hostDirectory.toRealPath();
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(ChildJvms.getJavaCommand());
     command.add(getProcessMarker(directory));
     command.addAll(JvmOptions.getManagerOptions(countSiblings(directory)));
     command.addAll(extraJvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.addAll(List.of("-cp", ChildJvms.getClassPath(), mainClass));
     command.add(directory.toString());
     command.addAll(extraArguments);
     return command;

@@ -229,6 +229,20 @@ public final class CallMeter {
     throw new ForbiddenCallException(method);
   }
 
+  /** Precedes the use of entropy or of the host's libraries inside the JDK. */
+  public static void refuseJdkCall(String description) {
+    if (getContainmentVersion() > 2) {
+      refuseCall(description);
+    }
+  }
+
+  /** Follows a handler inside the JDK that has caught {@code thrown}. */
+  public static void recordCaughtFailure(Throwable thrown) {
+    if (CURRENT.isBound() && thrown instanceof VirtualMachineError) {
+      recordHostFailure(thrown);
+    }
+  }
+
   static void refuseOutsideInitializer(String method) {
     if (!CURRENT.isBound() || CURRENT.get().suspendedCallers.isEmpty()) {
       refuseCall(method);

@@ -56,12 +56,16 @@ final class ForbiddenCalls {
               "java/(lang/|security/Secure|net/URL)ClassLoader.defineClass",
               "java/lang/invoke/MethodHandles[$]Lookup.define"));
 
+  /** Version 3 adds the access to addresses and to the bytes of an array of numbers. */
+  private static final Pattern VERSION_3_METHODS = Pattern.compile("java/lang/foreign/");
+
   private ForbiddenCalls() {}
 
   /** {@code method} is the owner's internal name, a dot, the method's name and its descriptor. */
   static boolean isForbidden(String method, int containmentVersion) {
     return METHODS.matcher(method).lookingAt()
         || (containmentVersion > 0 && VERSION_1_METHODS.matcher(method).lookingAt())
-        || (containmentVersion > 1 && VERSION_2_METHODS.matcher(method).lookingAt());
+        || (containmentVersion > 1 && VERSION_2_METHODS.matcher(method).lookingAt())
+        || (containmentVersion > 2 && VERSION_3_METHODS.matcher(method).lookingAt());
   }
 }

@@ -18,6 +18,9 @@ import java.util.function.UnaryOperator;
 
 /** Runs the instrumented service of a jar under the rules of one containment version. */
 public final class MeteredService {
+  /** The JDK whose Unicode data, locale data and algorithms containment version 3 includes. */
+  public static final int JDK_FEATURE_RELEASE = 25;
+
   private record SharedInstance(ServiceInstance instance) implements InstanceProvider {
     @Override
     public <T> T runCall(Function<ServiceInstance, T> call) {
@@ -38,6 +41,11 @@ public final class MeteredService {
   public MeteredService(
       Map<String, byte[]> entries, String className, int containmentVersion, RuleSet ruleSet)
       throws ReflectiveOperationException {
+    if (containmentVersion > 2 && Runtime.version().feature() != JDK_FEATURE_RELEASE) {
+      throw new UnsupportedOperationException(
+          "containment version %d needs JDK %d, found %d"
+              .formatted(containmentVersion, JDK_FEATURE_RELEASE, Runtime.version().feature()));
+    }
     this.containmentVersion = containmentVersion;
     ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion, ruleSet);
     Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();

@@ -16,9 +16,10 @@ public final class ReflectiveCalls {
   private record Rules(
       boolean isForbiddenInVersion1,
       boolean isForbiddenInVersion2,
+      boolean isForbiddenInVersion3,
       boolean isPlatformMath,
       @Nullable SizedCall sizedCall) {
-    static final Rules NONE = new Rules(false, false, false, null);
+    static final Rules NONE = new Rules(false, false, false, false, null);
   }
 
   /** Matching a name allocates kilobytes. Only the JDK's methods are keys, which bounds this. */
@@ -93,9 +94,11 @@ public final class ReflectiveCalls {
 
   private static boolean isForbidden(Executable target) {
     Rules rules = getRules(target);
-    return CallMeter.getContainmentVersion() < 2
-        ? rules.isForbiddenInVersion1()
-        : rules.isForbiddenInVersion2();
+    return switch (CallMeter.getContainmentVersion()) {
+      case 0, 1 -> rules.isForbiddenInVersion1();
+      case 2 -> rules.isForbiddenInVersion2();
+      default -> rules.isForbiddenInVersion3();
+    };
   }
 
   private static @Nullable SizedCall findSizedCall(Executable target) {
@@ -116,6 +119,7 @@ public final class ReflectiveCalls {
     return new Rules(
         CallInstrumenter.isForbidden(method, 1),
         CallInstrumenter.isForbidden(method, 2),
+        CallInstrumenter.isForbidden(method, 3),
         CallInstrumenter.isPlatformMath(
             getInternalName(target.getDeclaringClass()), target.getName()),
         SizedCall.findByMethod(method, /* containmentVersion= */ Integer.MAX_VALUE));

@@ -20,6 +20,13 @@ final class ServiceInstance {
   private static final VarHandle SKIP_LIST_SEED =
       JdkInternals.findVarHandle(Thread.class, "threadLocalRandomSecondarySeed", int.class);
 
+  /** Decide the bases of {@code BigInteger.isProbablePrime}, among others. */
+  private static final VarHandle RANDOM_SEED =
+      JdkInternals.findVarHandle(Thread.class, "threadLocalRandomSeed", long.class);
+
+  private static final VarHandle RANDOM_PROBE =
+      JdkInternals.findVarHandle(Thread.class, "threadLocalRandomProbe", int.class);
+
   private final ClassFailures classFailures = new ClassFailures();
   private final JdkCaches caches = new JdkCaches();
   private final ClassLoader loader;
@@ -96,6 +103,8 @@ final class ServiceInstance {
   <T, X extends Throwable> T meterAttempt(boolean isFirstAttempt, ScopedValue.CallableOp<T, X> call)
       throws X {
     SKIP_LIST_SEED.set(Thread.currentThread(), 1);
+    RANDOM_SEED.set(Thread.currentThread(), 1L);
+    RANDOM_PROBE.set(Thread.currentThread(), 1);
     try {
       return CallMeter.<T, X>meterCall(
           classFailures,

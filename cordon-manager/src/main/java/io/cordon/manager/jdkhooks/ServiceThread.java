@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * value would itself create a weak reference.
  */
 public final class ServiceThread extends Thread {
+  /** What the JDK's code reads from the clock outside a request: the start of 2026. */
+  public static final long DEFAULT_TIME_MS = 1_767_225_600_000L;
+
   private final List<@Nullable Object> referents = new ArrayList<>();
+  private long timeMs = DEFAULT_TIME_MS;
 
   public ServiceThread(Runnable task, long stackBytes) {
     super(null, task, "cordon-service", stackBytes, /* inheritInheritableThreadLocals= */ false);
@@ -28,6 +32,17 @@ public final class ServiceThread extends Thread {
   public static void releaseReferents() {
     if (currentThread() instanceof ServiceThread thread) {
       thread.referents.clear();
+    }
+  }
+
+  /** Replaces the wall clock in the JDK's code. */
+  public static long getTimeMs() {
+    return currentThread() instanceof ServiceThread thread ? thread.timeMs : DEFAULT_TIME_MS;
+  }
+
+  public static void setTimeMs(long timeMs) {
+    if (currentThread() instanceof ServiceThread thread) {
+      thread.timeMs = timeMs;
     }
   }
 }

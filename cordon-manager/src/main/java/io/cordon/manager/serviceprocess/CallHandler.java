@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.cordon.execution.CachingService.LimitExceededException;
 import io.cordon.manager.containment.MeteredService;
 import io.cordon.manager.containment.ServiceThreads;
+import io.cordon.manager.jdkhooks.ServiceThread;
 import io.cordon.manager.serviceprocess.Connection.Encoder;
 import io.cordon.protocol.Limits;
 import java.io.IOException;
@@ -135,10 +136,12 @@ final class CallHandler {
     RemoteContext context = new RemoteContext(connection, service.getContainmentVersion());
     return () -> {
       try {
+        ServiceThread.setTimeMs(context.getLogTimeMs());
         byte[] result =
             service.executeRequest(context, payload, raisesStepLimit, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
+        ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);
         context.finishRequest();
       }
     };

@@ -2,6 +2,8 @@ package io.cordon.manager.serviceprocess;
 
 import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.containment.CallMeter;
+import io.cordon.manager.containment.HostProperties;
+import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,13 +17,14 @@ final class ServiceProcessMain {
   private ServiceProcessMain() {}
 
   /** The arguments are the directory of the socket, and the {@link ProcessKind}. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
     ProcessKind kind = ProcessKind.valueOf(arguments[1]);
     if (kind != ProcessKind.RELEASE_0_3 && System.identityHashCode(new Object()) != 1) {
       throw new IllegalStateException("this JVM ignores -XX:hashCode=2");
     }
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
 
+    HostHooks.setHandlers(CallMeter::refuseJdkCall, CallMeter::recordCaughtFailure);
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
     Runtime.getRuntime()
@@ -29,6 +32,9 @@ final class ServiceProcessMain {
     try {
       ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
       server.bind(UnixDomainSocketAddress.of(directory.resolve(ServiceProcess.SOCKET_NAME)));
+      if (kind == ProcessKind.CURRENT) {
+        HostProperties.replaceProperties();
+      }
       Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
       var _ = System.in.read();
     } finally {

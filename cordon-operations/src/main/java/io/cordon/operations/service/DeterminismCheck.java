@@ -8,6 +8,7 @@ import io.cordon.backup.JsonLines;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.manager.ChildJvms;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.MessageDigests;
@@ -163,14 +164,12 @@ public final class DeterminismCheck {
   }
 
   private List<String> runOtherJvm() throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    List<String> command = new ArrayList<>(List.of(ChildJvms.getJavaCommand()));
     command.addAll(CHILD_JVM_OPTIONS);
     command.addAll(
         List.of(
             "-cp",
-            System.getProperty("java.class.path"),
+            ChildJvms.getClassPath(),
             DeterminismCheck.class.getName(),
             jarFile.toString(),
             requestsFile.toString()));

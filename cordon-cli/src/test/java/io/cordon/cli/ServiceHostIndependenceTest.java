@@ -1,0 +1,222 @@
+package io.cordon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.api.Service;
+import io.cordon.manager.ChildJvms;
+import io.cordon.manager.ServiceJar;
+import io.cordon.manager.serviceprocess.RemoteService;
+import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ResultStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The clock, entropy, the compiler, the host and the JDK's data change no result of a jar. If
+ * {@code CORDON_OTHER_JDK} names another build of the JDK, the second host runs on it.
+ */
+class ServiceHostIndependenceTest {
+  private static final String EXPRESSIONS =
+      """
+      century    | new SimpleDateFormat("yy").get2DigitYearStart().getTime()
+      field      | FORMAT.get2DigitYearStart().getTime()
+      properties | { var out = new StringWriter(); new Properties().store(out, null); return out; }
+      logRecord  | new java.util.logging.LogRecord(java.util.logging.Level.INFO, "").getInstant()
+      trace      | { try { System.arraycopy(new int[0], 0, new int[0], 0, 1 + (int) zero); return 0; } catch (RuntimeException e) { return List.of(e.getStackTrace()); } }
+      walker     | StackWalker.getInstance().walk(frames -> frames.map(Object::toString).toList())
+      lambda     | ((Runnable) () -> {}).toString()
+      nan        | ByteBuffer.allocate(12).putDouble(Math.rint(zero / zero)).putFloat(-((float) zero / 0)).flip().hashCode()
+      nanSign    | Math.copySign(1, zero / zero) + " " + Math.copySign(1, -(zero / zero)) + " " + Float.floatToFloat16((float) zero / 0)
+      nanArray   | { var bytes = ByteBuffer.allocate(32); double[] values = {zero / zero, -(zero / zero)}; bytes.asDoubleBuffer().put(values.clone()).put(java.nio.DoubleBuffer.wrap(values)); return HexFormat.of().formatHex(bytes.array()); }
+      rotation   | { long sum = 0; for (int i = 1; i < 400; i++) sum += java.awt.geom.AffineTransform.getRotateInstance(i / 7.0).getScaleX() == StrictMath.cos(i / 7.0) ? 0 : 1; return sum; }
+      charset    | Arrays.toString("\\u00fc".getBytes())
+      system     | new TreeMap<>(System.getProperties()) + " " + Runtime.version()
+      zone       | java.time.LocalDate.of(1970, 7, 1).atStartOfDay(java.time.ZoneId.of("America/Tijuana")).getOffset() + " " + TimeZone.getTimeZone("America/Tijuana").getOffset(15_638_400_000L) + " " + java.time.zone.ZoneRulesProvider.getVersions("UTC").keySet()
+      currency   | Currency.getAvailableCurrencies().size() + " " + Currency.getInstance(Locale.of("bg", "BG"))
+      prime      | { long count = 0; for (int i = 0; i < 40; i++) count = 2 * count + (java.math.BigInteger.valueOf(1_891).isProbablePrime(1) ? 1 : 0); return count; }
+      finalizer  | { new Object() { protected void finalize() { finalizedCount++; } }; System.gc(); System.runFinalization(); return finalizedCount; }
+      signature  | { var signer = java.security.Signature.getInstance("SHA256withRSA"); signer.initSign(createKey()); return Arrays.hashCode(signer.sign()); }
+      cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
+      deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
+      segment    | java.lang.foreign.MemorySegment.ofArray(new double[1]).byteSize()
+      """;
+
+  private static final String DECLARATIONS =
+      """
+      static final SimpleDateFormat FORMAT = new SimpleDateFormat("yy");
+      static int finalizedCount;
+      static java.security.PrivateKey createKey() throws Exception {
+        var p = java.math.BigInteger.TWO.pow(521).subtract(java.math.BigInteger.ONE);
+        var q = java.math.BigInteger.TWO.pow(607).subtract(java.math.BigInteger.ONE);
+        return java.security.KeyFactory.getInstance("RSA").generatePrivate(
+            new java.security.spec.RSAPrivateKeySpec(p.multiply(q), java.math.BigInteger.valueOf(65_537)));
+      }
+      static byte[] evaluate(String request) throws Exception {
+        String[] fields = request.split(" ");
+        Object value = null;
+        for (int count = Integer.parseInt(fields[1]); count > 0; count--) value = evaluate(fields[0], fields.length - 2);
+        return String.valueOf(value).getBytes("UTF-8");
+      }
+      """;
+
+  private static final String OUTPUT_PREFIX = "result ";
+
+  @TempDir static Path directory;
+  private static Path jar;
+  private static Service service;
+
+  @BeforeAll
+  static void buildJar() throws IOException {
+    StringBuilder methods = new StringBuilder();
+    StringBuilder cases = new StringBuilder();
+    for (String line : EXPRESSIONS.lines().toList()) {
+      String[] fields = line.split(" +[|] ", 2);
+      String body = fields[1].startsWith("{") ? fields[1] : "{ return " + fields[1] + "; }";
+      methods.append(
+          "static Object %s(double zero) throws Exception %s%n".formatted(fields[0], body));
+      cases.append("case \"%s\" -> %1$s(zero);".formatted(fields[0]));
+    }
+    jar =
+        CounterJars.compileJar(
+            directory.resolve("probe.jar"),
+            """
+            package example;
+            import io.cordon.api.*; import java.io.*; import java.nio.ByteBuffer; import java.text.*; import java.util.*;
+            @SuppressWarnings("removal")
+            public class CounterService implements Service {
+              public String getName() { return "counter"; }
+              public byte[] execute(ServiceContext context, byte[] payload) {
+                try { return evaluate(new String(payload)); } catch (Exception e) { throw new IllegalStateException(e); }
+              }
+              static Object evaluate(String name, double zero) throws Exception { return switch (name) { %s default -> null; }; }
+              %s %s
+            }
+            """
+                .formatted(cases, methods, DECLARATIONS));
+    service = ServiceJar.openJar(jar).getService();
+  }
+
+  /** The second host. It prints the results of the jar that the argument names. */
+  public static void main(String[] arguments) throws IOException {
+    evaluateAll(ServiceJar.openJar(Path.of(arguments[0])).getService())
+        .forEach((name, value) -> System.out.println(OUTPUT_PREFIX + name + " " + value));
+  }
+
+  @Test
+  void anInterpretingHostWithOtherSettingsHasTheResultsOfOptimizedCode() throws Exception {
+    for (String name : List.of("trace", "nan", "nanSign", "nanArray")) {
+      String firstResult = evaluate(service, name + " 1");
+      for (int repeat = 0; repeat < 8; repeat++) {
+        assertThat(evaluate(service, name + " 20000")).isEqualTo(firstResult);
+      }
+    }
+    assertThat(runOtherHost()).isEqualTo(evaluateAll(service));
+  }
+
+  /** The log time is 1 ms. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      century   | -2524521599999
+      field     | -757382400000
+      logRecord | 1970-01-01T00:00:00.001Z
+      nanArray  | 7ff80000000000007ff80000000000007ff80000000000007ff8000000000000
+      nanSign   | 1.0 1.0 32256
+      rotation  | 0
+      zone      | -07:00 -25200000 [2026a]
+      finalizer | 0
+      cipher    | RESULT_STATUS_SERVICE_FAILED
+      deflater  | RESULT_STATUS_SERVICE_FAILED
+      segment   | RESULT_STATUS_SERVICE_FAILED
+      """)
+  void theRulesDecideTheResult(String name, String expected) {
+    assertThat(evaluate(service, name + " 1")).isEqualTo(expected);
+  }
+
+  @Test
+  void onlyTheListedCallsAreRefused() {
+    assertThat(evaluateAll(service).entrySet())
+        .filteredOn(result -> result.getValue().startsWith("RESULT_STATUS"))
+        .extracting(Map.Entry::getKey)
+        .containsExactly("cipher", "deflater", "segment");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trace", "walker"})
+  void aStackHasOnlyTheFramesOfTheJar(String name) {
+    assertThat(evaluate(service, name + " 1").substring(1).split(", "))
+        .hasSize(4)
+        .allMatch(frame -> frame.startsWith("example.CounterService."));
+  }
+
+  @Test
+  void containmentVersion2StillAllowsWhatVersion3Refuses() throws IOException {
+    Service olderService = ServiceJar.openJar(jar).getService(2);
+    assertThat(evaluate(olderService, "deflater 1")).isEqualTo("1");
+    assertThat(evaluate(olderService, "segment 1")).isEqualTo("8");
+  }
+
+  private static Map<String, String> runOtherHost() throws Exception {
+    String javaHome =
+        System.getenv().getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString());
+    List<String> command =
+        new ArrayList<>(List.of(javaHome + "/bin/java", "-XX:TieredStopAtLevel=1"));
+    command.add("-D" + RemoteService.INTERPRETER_PROPERTY + "=true");
+    command.addAll(
+        List.of(
+            "-Dfile.encoding=ISO-8859-1",
+            "-Duser.timezone=Asia/Tokyo",
+            "-Duser.language=tr",
+            "-Duser.name=other"));
+    command.addAll(
+        List.of(
+            "-cp",
+            ChildJvms.getClassPath(),
+            ServiceHostIndependenceTest.class.getName(),
+            jar.toString()));
+    Path output = directory.resolve("output.txt");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    assertThat(process.waitFor()).as(() -> "exit status of " + command).isZero();
+    Map<String, String> results = new LinkedHashMap<>();
+    for (String line : Files.readAllLines(output)) {
+      if (line.startsWith(OUTPUT_PREFIX)) {
+        String[] fields = line.split(" ", 3);
+        results.put(fields[1], fields[2]);
+      }
+    }
+    return results;
+  }
+
+  private static Map<String, String> evaluateAll(Service probe) {
+    Map<String, String> results = new LinkedHashMap<>();
+    EXPRESSIONS
+        .lines()
+        .map(line -> line.split(" ", 2)[0])
+        .forEach(name -> results.put(name, evaluate(probe, name + " 1")));
+    return results;
+  }
+
+  private static String evaluate(Service probe, String request) {
+    Result result = ServiceProcessProbe.executeRequest(probe, request);
+    return result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED
+        ? result.getPayload().toString(UTF_8).replace('\n', ' ')
+        : result.getStatus().name();
+  }
+}
