@@ -50,11 +50,11 @@ An earlier version of this entry said that no replay can repeat inputs that noth
 `LegacyReplay` tries a second execution, then 32 times the steps for all calls, and then each call alone with more steps, at the step limit and at the depth limit. It accepts only the signed header.
 `aReplayFindsTheSignedOutcomeOfARequestWhoseCacheDecidedTheStepLimit` covers both directions.
 
-Waiting for a checkpoint before the upgrade needs no code, but the earlier release cannot be made to wait. So it is an upgrade step.
+A review proposed to wait for a checkpoint before the upgrade. That failed: five managers of 0.4.0 were idle for 15 s, and all still replayed. A snapshot advances only after 256 KiB of log, whatever is certified.
 
 ## What remains
 
-If operators skip that step, a replay can still differ in these cases, in which a restart of the earlier release could differ too:
+A replay can still differ in these cases, in which a restart of the earlier release could differ too. A restore of the upgrade's backup replays nothing.
 
 - The result's content came from a cache that was filled before the copy's snapshot. Nothing recorded that content.
 - The copy has signed nothing for the height, as learners and copies of 0.2.0 have not.

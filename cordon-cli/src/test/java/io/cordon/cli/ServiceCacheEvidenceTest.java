@@ -27,6 +27,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.WrongExecution;
@@ -34,6 +35,7 @@ import io.cordon.replica.execution.ExecutionPipeline.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -271,6 +273,20 @@ class ServiceCacheEvidenceTest {
     assertThatCode(
             () -> assertThat(listCounts(executeBatch(host, createInput("a")))).containsOnly(1L))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3000000, 6", "3, 3000000, 2", "3, 9000000, 1", "3, 60000, 6"})
+  void theStepsOfOneClientInABatchAreLimited(int newVersion, int iterationCount, int expectedCount)
+      throws IOException {
+    containmentVersion = newVersion;
+    installJar(
+        "static long computeStep(byte[] name) { for (int i = Integer.parseInt(new String(name)); i > 0; i--) {} return 1; }");
+    String[] payloads = new String[6];
+    Arrays.setAll(payloads, index -> String.valueOf(iterationCount + index));
+    assertThat(executeBatch(new ServiceCatalog(directory), createInput(payloads)).results())
+        .filteredOn(result -> result.getStatus() != ResultStatus.RESULT_STATUS_BATCH_FULL)
+        .hasSize(expectedCount);
   }
 
   private static List<Long> listCounts(ExecutedBatch executed) {

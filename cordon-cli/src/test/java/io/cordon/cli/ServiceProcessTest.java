@@ -149,6 +149,32 @@ class ServiceProcessTest {
     }
   }
 
+  @Test
+  void aProcessIsReplacedIfAClassIsUnusableAfterItsHeapWasExhausted() throws IOException {
+    Service service =
+        loadService(
+            """
+            if (name.length > 1) {
+              System.getProperties().put("exhausted", "");
+              new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);
+            }
+            if (System.getProperties().containsKey("exhausted")) throw new NoClassDefFoundError("Could not initialize class java.util.Formatter");
+            """);
+    assertThatThrownBy(() -> executeRequest(service, "large")).isInstanceOf(OutOfMemoryError.class);
+    assertThat(readResult(service, "a")).isEqualTo(1);
+  }
+
+  @Test
+  void aFutureCannotHideAnExhaustedHeap() throws IOException {
+    Service service =
+        loadService(
+            """
+            java.util.concurrent.Callable<Object> task = () -> new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);
+            new java.util.concurrent.FutureTask<>(task).run();
+            """);
+    assertThatThrownBy(() -> executeRequest(service, "a")).isInstanceOf(OutOfMemoryError.class);
+  }
+
   private static List<Object> computeOutcome(Service service, String payload) {
     OfflineObject object = new OfflineObject(ObjectState.EMPTY);
     return List.of(

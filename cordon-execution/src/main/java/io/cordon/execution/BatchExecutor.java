@@ -23,7 +23,9 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Executes ordered batches as a pure function of their inputs. It is thread-safe. */
@@ -140,6 +142,8 @@ public final class BatchExecutor {
     private final List<String> failures = new ArrayList<>();
     private final List<Request> repeats = new ArrayList<>();
     private final List<ExecutedBatch.RetainedResult> retainedResults = new ArrayList<>();
+    private final Map<Integer, Integer> stepBlocksByClient = new HashMap<>();
+    private int stepBlockCount;
     private long usedUnits;
     private int newRequestBytes;
     private @Nullable ChangeRecorder recorder;
@@ -172,7 +176,8 @@ public final class BatchExecutor {
     }
 
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {
-      if (usedUnits + REQUEST_RESERVE_UNITS > ExecutionLimits.MAX_BATCH_UNITS) {
+      if (usedUnits + REQUEST_RESERVE_UNITS > ExecutionLimits.MAX_BATCH_UNITS
+          || lacksSteps(signedRequest.getRequest())) {
         return createRejection(ResultStatus.RESULT_STATUS_BATCH_FULL, index);
       }
       Client caller;
@@ -191,6 +196,13 @@ public final class BatchExecutor {
         return createRejection(ResultStatus.RESULT_STATUS_DEADLINE_TOO_FAR, index);
       }
       return executeOnce(signedRequest, caller, index);
+    }
+
+    private boolean lacksSteps(Request request) {
+      return stepBlockCount > 0
+          && (stepBlockCount >= ExecutionLimits.MAX_BATCH_STEP_BLOCKS
+              || stepBlocksByClient.getOrDefault(request.getClient(), 0)
+                  >= ExecutionLimits.MAX_CLIENT_STEP_BLOCKS);
     }
 
     private Result.Builder executeOnce(SignedRequest signedRequest, Client caller, int index) {
@@ -246,6 +258,10 @@ public final class BatchExecutor {
       Result.Builder result =
           setPosition(call.invokeService(service, request.getPayload()), entry, index);
       usedUnits += call.getUsedUnits();
+      if (call.getStepBlockCount() > 0) {
+        stepBlockCount += call.getStepBlockCount();
+        stepBlocksByClient.merge(request.getClient(), call.getStepBlockCount(), Integer::sum);
+      }
       call.describeFailure().ifPresent(failures::add);
       if (recorder != null) {
         recorder.recordCall(request, caller, result, call);

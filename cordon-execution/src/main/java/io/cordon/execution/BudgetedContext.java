@@ -6,4 +6,9 @@ import io.cordon.api.ServiceContext;
 public interface BudgetedContext extends ServiceContext {
   /** Returns a negative value after a failed operation. */
   long getRemainingUnits();
+
+  /**
+   * Reports the steps of the finished call, in units of {@link ExecutionLimits#STEP_BLOCK_SIZE}.
+   */
+  void recordStepBlocks(int blockCount);
 }

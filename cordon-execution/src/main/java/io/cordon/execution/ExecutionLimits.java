@@ -12,6 +12,18 @@ public final class ExecutionLimits {
   public static final int MAX_REQUEST_UNITS = 512 << 10;
   public static final int MAX_BATCH_UNITS = 10 << 20;
 
+  /**
+   * From containment version 3, a jar's steps count toward its batch in whole blocks. So small
+   * requests are free, and a few steps more or less rarely decide another request's result.
+   */
+  public static final int STEP_BLOCK_SIZE = 1 << 16;
+
+  /** A batch executes no further request after this number of blocks: four times the step limit. */
+  static final int MAX_BATCH_STEP_BLOCKS = 512;
+
+  /** The same for the requests of one client, which leaves a share for the others. */
+  static final int MAX_CLIENT_STEP_BLOCKS = 64;
+
   /** Proof bytes that one batch may spend on purging pages that it does not otherwise write. */
   static final int MAX_PURGE_UNITS = 2 << 20;
 

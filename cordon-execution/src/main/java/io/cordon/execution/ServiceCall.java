@@ -47,6 +47,7 @@ final class ServiceCall implements BudgetedContext {
   private final NavigableMap<KeyHash, Entry> reads = new TreeMap<>();
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long usedUnits;
+  private int stepBlockCount;
   private @Nullable Throwable failure;
   private @Nullable Throwable thrownByService;
 
@@ -140,6 +141,7 @@ final class ServiceCall implements BudgetedContext {
     reads.clear();
     writes.clear();
     usedUnits = 0;
+    stepBlockCount = 0;
     failure = null;
     return true;
   }
@@ -157,6 +159,15 @@ final class ServiceCall implements BudgetedContext {
   /** Can exceed the request's budget by the access that crossed it, and by a second attempt. */
   long getUsedUnits() {
     return usedUnits;
+  }
+
+  int getStepBlockCount() {
+    return stepBlockCount;
+  }
+
+  @Override
+  public void recordStepBlocks(int blockCount) {
+    stepBlockCount = blockCount;
   }
 
   /** Throws what describes this host, and not the request, even if it is wrapped. */

@@ -136,14 +136,12 @@ public final class ServiceJar {
   }
 
   JarLoad<Service> startServiceLoad(Rules rules) {
-    return serviceLoads.computeIfAbsent(
-        rules, _ -> new JarLoad<>(file, () -> createService(rules)));
+    return serviceLoads.compute(
+        rules, (_, previous) -> JarLoad.startLoad(previous, file, () -> createService(rules)));
   }
 
   private synchronized JarLoad<List<ServiceCodec>> startCodecLoad() {
-    if (codecLoad == null) {
-      codecLoad = new JarLoad<>(file, this::createCodecs);
-    }
+    codecLoad = JarLoad.startLoad(codecLoad, file, this::createCodecs);
     return codecLoad;
   }
 

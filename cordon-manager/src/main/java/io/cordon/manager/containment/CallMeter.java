@@ -116,6 +116,11 @@ public final class CallMeter {
     return CURRENT.isBound() ? CURRENT.get().containmentVersion : 0;
   }
 
+  /** Returns the steps of the current call so far, up to the limit. */
+  static long getUsedSteps() {
+    return Math.clamp(MAX_STEPS - CURRENT.get().remainingSteps, 0, MAX_STEPS);
+  }
+
   static void raiseStepLimit() {
     CURRENT.get().remainingSteps = MAX_STEPS * REPLAY_FACTOR;
   }

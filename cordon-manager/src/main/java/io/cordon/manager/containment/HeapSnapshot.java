@@ -1,6 +1,7 @@
 package io.cordon.manager.containment;
 
 import io.cordon.execution.RuleSet;
+import java.lang.classfile.TypeKind;
 import java.lang.ref.PhantomReference;
 import java.lang.ref.Reference;
 import java.lang.reflect.AccessibleObject;
@@ -42,6 +43,9 @@ final class HeapSnapshot {
       new FieldAccess.Declaration(
           AccessibleObject.class, "override", boolean.class, /* modifiers= */ 0);
 
+  /** The estimated size of an object without its fields, and of a field with its saved value. */
+  private static final int ITEM_BYTES = 40;
+
   private record FieldValue(Object owner, FieldAccess field, @Nullable Object value) {}
 
   private record ArrayValue(Object array, Object copy, int length) {}
@@ -49,6 +53,7 @@ final class HeapSnapshot {
   private final List<FieldValue> fieldValues = new ArrayList<>();
   private final List<ArrayValue> arrayValues = new ArrayList<>();
   private final List<ThreadLocal<?>> threadLocals = new ArrayList<>();
+  private long estimatedBytes;
 
   /**
    * @param classes the initialized classes of the jar
@@ -67,6 +72,11 @@ final class HeapSnapshot {
       }
     }
     traversal.recordObjects();
+  }
+
+  /** Estimates the heap that the objects and their saved values occupy. */
+  long getEstimatedBytes() {
+    return estimatedBytes;
   }
 
   /** Removes the calling thread's values. */
@@ -101,11 +111,15 @@ final class HeapSnapshot {
     }
 
     void addObject(@Nullable Object value) {
+      if (value instanceof String text) {
+        estimatedBytes += ITEM_BYTES + text.length();
+      }
       if (value != null
           && !belongsToRuntime(value)
           && visited.addObject(value)
           && !isShared.test(value)) {
         pending.add(value);
+        estimatedBytes += ITEM_BYTES;
       }
     }
 
@@ -113,6 +127,7 @@ final class HeapSnapshot {
       Object value = field.readValue(owner);
       if (field.isMutable() || (isComplete && field.isReflectivelyMutable())) {
         fieldValues.add(new FieldValue(owner, field, value));
+        estimatedBytes += ITEM_BYTES;
       }
       if (!field.isPrimitive()) {
         addObject(value);
@@ -137,6 +152,14 @@ final class HeapSnapshot {
       Object copy = Array.newInstance(array.getClass().componentType(), length);
       System.arraycopy(array, 0, copy, 0, length);
       arrayValues.add(new ArrayValue(array, copy, length));
+      int elementBytes =
+          switch (TypeKind.from(array.getClass().componentType())) {
+            case BOOLEAN, BYTE -> Byte.BYTES;
+            case CHAR, SHORT -> Short.BYTES;
+            case LONG, DOUBLE -> Long.BYTES;
+            default -> Integer.BYTES;
+          };
+      estimatedBytes += 2L * length * elementBytes;
       if (copy instanceof Object[] elements) {
         for (Object element : elements) {
           addObject(element);

@@ -1,9 +1,7 @@
 package io.cordon.manager.containment;
 
 import io.cordon.execution.RuleSet;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -13,15 +11,21 @@ import java.util.function.Supplier;
  * left. So neither the result of a call nor its steps depend on what this host executed before. See
  * journal/request-isolation.md.
  *
- * <p>There are as many instances as there have been concurrent calls.
+ * <p>There are as many instances as there have been concurrent calls, within the {@link
+ * InstanceHeap}.
  */
 final class InstancePool implements InstanceProvider {
+  /** The other half of the heap is for the calls, and for loading a jar. */
+  private static final InstanceHeap SHARED_HEAP =
+      new InstanceHeap(Runtime.getRuntime().maxMemory() / 2);
+
   private final Supplier<ClassLoader> loaderFactory;
   private final String serviceClassName;
   private final List<String> statefulClassNames;
   private final int containmentVersion;
   private final RuleSet ruleSet;
-  private final Deque<ServiceInstance> idleInstances = new ConcurrentLinkedDeque<>();
+  private final InstanceHeap heap;
+  private final InstanceHeap.Account account;
 
   /**
    * What two instances both reach belongs to the whole JVM, such as a charset or a logger, and must
@@ -37,7 +41,8 @@ final class InstancePool implements InstanceProvider {
       String serviceClassName,
       List<String> statefulClassNames,
       int containmentVersion,
-      RuleSet ruleSet)
+      RuleSet ruleSet,
+      long jarBytes)
       throws ReflectiveOperationException {
     this.ruleSet = ruleSet;
     this.loaderFactory = loaderFactory;
@@ -45,30 +50,37 @@ final class InstancePool implements InstanceProvider {
     this.statefulClassNames = statefulClassNames;
     this.containmentVersion = containmentVersion;
     callPermits = new Semaphore(containmentVersion == 0 ? 1 : Integer.MAX_VALUE);
-    idleInstances.push(runInitializers(this::createFirstInstance));
+    heap = containmentVersion == 0 ? new InstanceHeap(Long.MAX_VALUE) : SHARED_HEAP;
+    heap.prepareLoad();
+    ServiceInstance first = runInitializers(this::createFirstInstance);
+    // The jar's size stands for the classes of an instance.
+    account = new InstanceHeap.Account(first.getSnapshotBytes() + jarBytes);
+    var _ = heap.acquireInstance(account);
+    heap.releaseInstance(account, first);
   }
 
   @Override
   public <T> T runCall(Function<ServiceInstance, T> call) {
     callPermits.acquireUninterruptibly();
     try {
-      ServiceInstance instance = acquireInstance();
-      try {
-        return instance.callAndRestore(() -> call.apply(instance));
-      } finally {
-        if (instance.isRestored()) {
-          idleInstances.push(instance);
-        }
-      }
+      return runWithInstance(call);
     } finally {
       callPermits.release();
     }
   }
 
-  private ServiceInstance acquireInstance() {
-    if (idleInstances.poll() instanceof ServiceInstance idle) {
-      return idle;
+  private <T> T runWithInstance(Function<ServiceInstance, T> call) {
+    ServiceInstance instance = heap.acquireInstance(account);
+    try {
+      ServiceInstance acquired = instance == null ? createFurtherInstance() : instance;
+      instance = acquired;
+      return acquired.callAndRestore(() -> call.apply(acquired));
+    } finally {
+      heap.releaseInstance(account, instance != null && instance.isRestored() ? instance : null);
     }
+  }
+
+  private ServiceInstance createFurtherInstance() {
     try {
       return runInitializers(
           () -> {
@@ -76,8 +88,11 @@ final class InstancePool implements InstanceProvider {
             instance.takeSnapshot(statefulClassNames, sharedObjects::containsObject);
             return instance;
           });
+    } catch (OutOfMemoryError e) {
+      // The parent repeats the call for this class of error.
+      throw e;
     } catch (ReflectiveOperationException | RuntimeException | Error e) {
-      // Other instances exist, so the failure is this host's and must not become a result.
+      // The first instance was created, so the failure is this host's and must not become a result.
       throw new InternalError(serviceClassName + " cannot be instantiated again", e);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -67,7 +68,8 @@ public final class MeteredService {
                 className,
                 ClassInstrumenter.listStatefulClasses(entries),
                 containmentVersion,
-                ruleSet);
+                ruleSet,
+                entries.values().stream().mapToLong(bytes -> bytes.length).sum());
   }
 
   public int getContainmentVersion() {
@@ -83,6 +85,7 @@ public final class MeteredService {
       ServiceContext context,
       byte[] payload,
       boolean raisesStepLimit,
+      LongConsumer stepListener,
       Predicate<RuntimeException> prepareRetry) {
     // The result can be a buffer of the jar, which is then restored.
     Function<Service, byte[]> execution =
@@ -90,7 +93,11 @@ public final class MeteredService {
           if (raisesStepLimit) {
             CallMeter.raiseStepLimit();
           }
-          return service.execute(context, payload.clone()).clone();
+          try {
+            return service.execute(context, payload.clone()).clone();
+          } finally {
+            stepListener.accept(CallMeter.getUsedSteps());
+          }
         };
     if (containmentVersion == 0) {
       return executeUnderVersion0(context, execution);

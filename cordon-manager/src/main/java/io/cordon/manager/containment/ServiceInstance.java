@@ -91,6 +91,10 @@ final class ServiceInstance {
     }
   }
 
+  long getSnapshotBytes() {
+    return requireNonNull(snapshot).getEstimatedBytes();
+  }
+
   /** Returns false if an error, such as an exhausted heap, has interrupted the last restoration. */
   boolean isRestored() {
     return snapshot != null;

@@ -138,7 +138,8 @@ final class CallHandler {
       try {
         ServiceThread.setTimeMs(context.getLogTimeMs());
         byte[] result =
-            service.executeRequest(context, payload, raisesStepLimit, context::prepareRetry);
+            service.executeRequest(
+                context, payload, raisesStepLimit, context::recordSteps, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);

@@ -2,7 +2,12 @@ package io.cordon.manager.serviceprocess;
 
 import java.io.IOException;
 import java.lang.ref.Cleaner;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -16,16 +21,25 @@ final class ConnectionPool {
   private static final Cleaner CLEANER = Cleaner.create();
   private static final AtomicLong NEXT_SERVICE_ID = new AtomicLong();
 
+  /** The connections of further jars are closed at each load, which unloads those jars. */
+  private static final int MAX_LOADED_JARS = 4;
+
+  private static final Set<ConnectionPool> UNLOADABLE_POOLS =
+      Collections.newSetFromMap(new WeakHashMap<>());
+
   interface Exchange<T> {
     T useConnection(Connection connection) throws IOException;
   }
 
   private final long serviceId = NEXT_SERVICE_ID.getAndIncrement();
   private final ServiceCode code;
+  private final ProcessKind kind;
   private final Deque<Connection> idleConnections;
+  private volatile long lastCallNs = System.nanoTime();
 
   ConnectionPool(ServiceCode code) {
     this.code = code;
+    kind = ProcessKind.selectKind(code);
     Deque<Connection> connections = new ConcurrentLinkedDeque<>();
     idleConnections = connections;
     CLEANER.register(this, () -> closeConnections(connections));
@@ -40,6 +54,7 @@ final class ConnectionPool {
    */
   <T> T callService(
       Exchange<MessageType> call, Exchange<T> resultReader, BooleanSupplier prepareRetry) {
+    lastCallNs = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       try {
         return attemptCall(call, resultReader);
@@ -49,6 +64,16 @@ final class ConnectionPool {
           throw new InternalError("the service process is unavailable", e);
         }
       } catch (OutOfMemoryError e) {
+        ServiceProcess.recordHeapExhaustion(kind);
+        if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
+          throw e;
+        }
+      } catch (LinkageError e) {
+        // A class of the JDK whose initializer lacked memory stays unusable in that process.
+        if (!ServiceProcess.stopIfHeapWasExhausted(kind)) {
+          throw e;
+        }
+        closeConnections(idleConnections);
         if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
           throw e;
         }
@@ -80,10 +105,11 @@ final class ConnectionPool {
   private synchronized Connection openConnection() throws IOException {
     Connection connection = null;
     try {
-      connection = ServiceProcess.openConnection(ProcessKind.selectKind(code));
+      connection = ServiceProcess.openConnection(kind);
       connection.output.writeLong(serviceId);
       MessageType type = connection.awaitMessage();
       if (type == MessageType.GET_JAR) {
+        unloadOtherJars();
         code.writeCode(connection);
         type = connection.awaitMessage();
       }
@@ -100,6 +126,21 @@ final class ConnectionPool {
       }
       // Execution would make a result of an unchecked exception.
       throw e instanceof IOException checked ? checked : new IOException(e);
+    }
+  }
+
+  /** In the other kinds of process, a jar that is loaded again could behave differently. */
+  private void unloadOtherJars() {
+    if (kind != ProcessKind.CURRENT) {
+      return;
+    }
+    synchronized (UNLOADABLE_POOLS) {
+      UNLOADABLE_POOLS.add(this);
+      UNLOADABLE_POOLS.stream()
+          .map(pool -> Map.entry(pool.lastCallNs, pool.idleConnections))
+          .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+          .skip(MAX_LOADED_JARS)
+          .forEach(entry -> closeConnections(entry.getValue()));
     }
   }
 

@@ -80,6 +80,15 @@ record ContextDispatcher(
         long units = connection.input.readLong();
         yield wrapVoidOperation(() -> context.chargeBudget(units));
       }
+      case RECORD_STEP_BLOCKS -> {
+        int blockCount = connection.input.readInt();
+        yield wrapVoidOperation(
+            () -> {
+              if (context instanceof BudgetedContext budgeted) {
+                budgeted.recordStepBlocks(blockCount);
+              }
+            });
+      }
       case HAS_ROLE -> {
         String role = connection.readNullableString();
         yield () -> encodeBoolean(context.hasRole(role));

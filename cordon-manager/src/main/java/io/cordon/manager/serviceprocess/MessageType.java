@@ -18,6 +18,7 @@ enum MessageType {
   HAS_ROLE,
   GET_SETTING,
   PREPARE_RETRY,
+  RECORD_STEP_BLOCKS,
 
   /** Precedes a call of the child that gets no reply. */
   NO_REPLY,

@@ -29,6 +29,7 @@ final class RemoteContext implements ServiceContext {
   private long remainingUnits;
 
   private long unsentUnits;
+  private int stepBlockCount;
   private boolean hasIncompleteMessage;
 
   RemoteContext(Connection connection, int containmentVersion) throws IOException {
@@ -126,10 +127,20 @@ final class RemoteContext implements ServiceContext {
         connection.input::readBoolean);
   }
 
+  void recordSteps(long stepCount) {
+    stepBlockCount =
+        containmentVersion > 2 ? (int) (stepCount / ExecutionLimits.STEP_BLOCK_SIZE) : 0;
+  }
+
   /** Closes the connection if an operation has not completed, so that no outcome is sent. */
   void finishRequest() {
     try {
       startMessage();
+      if (stepBlockCount > 0) {
+        connection.writeType(MessageType.NO_REPLY);
+        connection.writeType(MessageType.RECORD_STEP_BLOCKS);
+        connection.output.writeInt(stepBlockCount);
+      }
     } catch (IOException _) {
       connection.close();
     }

@@ -28,6 +28,7 @@ final class ServiceProcess {
 
   private final ProcessDirectory directory = new ProcessDirectory();
   private final Process process;
+  private boolean wasHeapExhausted;
 
   private ServiceProcess(ProcessKind kind) throws IOException {
     try {
@@ -51,6 +52,23 @@ final class ServiceProcess {
     ServiceProcess started = new ServiceProcess(kind);
     PROCESSES_BY_KIND.put(kind, started);
     return started.awaitConnection();
+  }
+
+  static synchronized void recordHeapExhaustion(ProcessKind kind) {
+    if (PROCESSES_BY_KIND.get(kind) instanceof ServiceProcess current) {
+      current.wasHeapExhausted = true;
+    }
+  }
+
+  /** Returns whether the process was stopped. The next connection starts another. */
+  static synchronized boolean stopIfHeapWasExhausted(ProcessKind kind) {
+    if (!(PROCESSES_BY_KIND.get(kind) instanceof ServiceProcess current
+        && current.wasHeapExhausted)) {
+      return false;
+    }
+    current.wasHeapExhausted = false;
+    current.process.destroyForcibly().onExit().join();
+    return true;
   }
 
   private Connection awaitConnection() throws IOException {

@@ -6,9 +6,7 @@ import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.LegacyReplay;
 import io.cordon.execution.ObjectState;
-import io.cordon.execution.ServiceFailures;
 import io.cordon.execution.ServiceResolver;
-import io.cordon.execution.StateReadException;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
@@ -22,8 +20,6 @@ import io.cordon.replica.store.OrderLog.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +40,11 @@ public final class ExecutionPipeline {
   private static final int HANG_TICKS = (int) (60_000 / ReplicaContext.TICK_MS);
 
   private static final long READ_RETRY_DELAY_MS = 200;
+  private static final long MIN_FAILURE_DELAY_MS = 1_000;
+
+  /** A request that exhausts the service's heap disturbs the other objects at each attempt. */
+  private static final long MAX_FAILURE_DELAY_MS = 64_000;
+
   private static final int MAX_TASK_HEIGHTS = 64;
   private static final int MAX_TASK_REQUESTS = 512;
 
@@ -88,34 +89,6 @@ public final class ExecutionPipeline {
     ExecutedBatch executeStep(Step step, ObjectState state);
   }
 
-  /** Consecutive heights on a worker. The event loop can take the outcomes of a task that hangs. */
-  private static final class Task {
-    final Queue<ExecutedBatch> outcomes = new ConcurrentLinkedQueue<>();
-    int tickCount;
-    @Nullable OrderEntry hungEntry;
-
-    /** Whether a read voided the height after the outcomes. That is no fault of the service. */
-    boolean readFailed;
-
-    /** Returns the failure of this host, such as a lack of memory, that ended the task early. */
-    Optional<String> executeSteps(StepExecutor executor, ObjectState startState, List<Step> steps) {
-      ObjectState state = startState;
-      try {
-        for (Step step : steps) {
-          ExecutedBatch executed = executor.executeStep(step, state);
-          outcomes.add(executed);
-          state = executed.state();
-        }
-        return Optional.empty();
-      } catch (StateReadException _) {
-        readFailed = true;
-        return Optional.empty();
-      } catch (VirtualMachineError | LinkageError e) {
-        return Optional.of(ServiceFailures.describeFailure(e));
-      }
-    }
-  }
-
   private final ReplicaContext context;
   private final OrderLog order;
   private final BatchStore batches;
@@ -131,11 +104,19 @@ public final class ExecutionPipeline {
   /** The ordered height when the chain last became complete, or -1 while it is not. */
   private long catchUpHeight = -1;
 
-  private @Nullable Task task;
+  private @Nullable ExecutionTask task;
   private int blockedTicks;
   private long retryAtMs = Long.MIN_VALUE;
+
+  /** Positive from a failure of this host, such as a lack of memory, until that height executes. */
+  private long failureDelayMs;
+
+  private long failureRetryAtMs = Long.MIN_VALUE;
   private boolean paused;
+
+  /** Whether a replay has contradicted the signed result. */
   private boolean failed;
+
   private boolean stopped;
 
   public ExecutionPipeline(
@@ -185,25 +166,46 @@ public final class ExecutionPipeline {
       return;
     }
     releaseHeaders();
-    if (task == null && !failed && !isWaitingForDisk()) {
+    if (task == null && !failed && !isWaitingForDisk() && context.getNowMs() >= failureRetryAtMs) {
       startTask(state);
     }
   }
 
   public void handleTick() {
-    if (task != null && ++task.tickCount >= FAULT_TICKS) {
-      if (task.tickCount == FAULT_TICKS) {
-        context.signer.recordExecutionEnd();
-      }
-      acceptOutcomes(task);
-      if (task.hungEntry == null
-          && order.findPosition(executedHeight + 1) instanceof Position next) {
-        task.hungEntry = next.entry;
-        context.serviceFaults.addHungEntry(next.entry);
-      }
+    if (task != null) {
+      observeTask(task);
     }
     advanceExecution();
     blockedTicks = isBlocked() ? blockedTicks + 1 : 0;
+  }
+
+  private void observeTask(ExecutionTask running) {
+    int executedCount = running.executedCount.get();
+    if (executedCount != running.observedCount) {
+      running.observedCount = executedCount;
+      running.stalledTicks = 0;
+      clearHungEntry(running);
+    }
+    running.stalledTicks++;
+    if (++running.tickCount == FAULT_TICKS) {
+      context.signer.recordExecutionEnd();
+    }
+    if (running.tickCount >= FAULT_TICKS) {
+      acceptOutcomes(running);
+    }
+    if (running.stalledTicks >= FAULT_TICKS
+        && running.hungEntry == null
+        && order.findPosition(executedHeight + 1) instanceof Position next) {
+      running.hungEntry = next.entry;
+      context.serviceFaults.addHungEntry(next.entry);
+    }
+  }
+
+  private void clearHungEntry(ExecutionTask running) {
+    if (running.hungEntry != null) {
+      context.serviceFaults.removeHungEntry(running.hungEntry);
+      running.hungEntry = null;
+    }
   }
 
   /**
@@ -226,7 +228,7 @@ public final class ExecutionPipeline {
   private boolean isBlocked() {
     return state != null
         && !isWaitingForDisk()
-        && (task == null || task.tickCount >= HANG_TICKS)
+        && (task == null || failureDelayMs > 0 || task.stalledTicks >= HANG_TICKS)
         && order.findPosition(executedHeight + 1) instanceof Position next
         && !batches.isMissing(next.entry.getBatchDigest())
         && !context.configs.isDecoding(next.entry.getConfigDigest());
@@ -281,10 +283,14 @@ public final class ExecutionPipeline {
   }
 
   /**
-   * Returns whether the service has failed on this host or hangs. A hang ends if the call returns.
+   * Returns whether the service has failed on this host or hangs. A hang ends if the call returns,
+   * and a failure if a later attempt succeeds.
    */
   public boolean isFaulted() {
-    return failed || isHung(executedHeight + 1) || (task != null && task.tickCount >= FAULT_TICKS);
+    return failed
+        || failureDelayMs > 0
+        || isHung(executedHeight + 1)
+        || (task != null && task.stalledTicks >= FAULT_TICKS);
   }
 
   /** Returns how far execution is behind the order, in time. */
@@ -365,7 +371,7 @@ public final class ExecutionPipeline {
     if (steps.stream().anyMatch(step -> needsSync(step.input().entry()))) {
       requestSync(executedHeight + steps.size());
     }
-    Task started = new Task();
+    ExecutionTask started = new ExecutionTask();
     task = started;
     context.signer.recordExecutionStart();
     StepExecutor executor = stepExecutor;
@@ -374,13 +380,12 @@ public final class ExecutionPipeline {
         failure -> finishTask(started, failure));
   }
 
-  private void finishTask(Task finished, Optional<String> failure) {
+  private void finishTask(ExecutionTask finished, Optional<String> failure) {
     task = null;
     if (finished.tickCount < FAULT_TICKS) {
       context.signer.recordExecutionEnd();
-    } else if (finished.hungEntry != null) {
-      context.serviceFaults.removeHungEntry(finished.hungEntry);
     }
+    clearHungEntry(finished);
     if (stopped) {
       return;
     }
@@ -389,14 +394,15 @@ public final class ExecutionPipeline {
       retryAtMs = context.getNowMs() + READ_RETRY_DELAY_MS;
     }
     if (failure.isPresent() && !failed) {
-      failed = true;
+      failureDelayMs = Math.clamp(2 * failureDelayMs, MIN_FAILURE_DELAY_MS, MAX_FAILURE_DELAY_MS);
+      failureRetryAtMs = context.getNowMs() + failureDelayMs;
       context.serviceFaults.reportFault(order.getPosition(executedHeight + 1).entry, failure.get());
     }
     advanceExecution();
     listener.handleProgress();
   }
 
-  private void acceptOutcomes(Task source) {
+  private void acceptOutcomes(ExecutionTask source) {
     while (!failed && source.outcomes.poll() instanceof ExecutedBatch executed) {
       Position position = order.getPosition(executedHeight + 1);
       if (position.contradictsSignedResult(executed.header())) {
@@ -407,6 +413,7 @@ public final class ExecutionPipeline {
         return;
       }
       executedHeight++;
+      failureDelayMs = 0;
       position.header = executed.header();
       state = executed.state();
       if (batches.findBatch(position.entry.getBatchDigest()) instanceof StoredBatch stored) {
