@@ -213,8 +213,7 @@ public final class CordonClient implements AutoCloseable {
       if (!confirmed && !refreshed) {
         refreshed = true;
         try {
-          queries.fetchState(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
-          revocations.downloadChanges();
+          revocations.refreshChanges(new Deadline(KEY_LOOKUP_TIMEOUT_MS));
         } catch (IOException e) {
           refreshFailure = e;
         }
@@ -244,8 +243,8 @@ public final class CordonClient implements AutoCloseable {
   }
 
   /**
-   * Learns the clients of a state that is fetched after this call, and returns whether that
-   * succeeded. Concurrent calls share a query.
+   * Learns the clients of a state that is fetched after this call, and returns whether that state
+   * is recent. Concurrent calls share a query.
    */
   public boolean refreshClients() {
     return revocations.tryRefresh(System.nanoTime());

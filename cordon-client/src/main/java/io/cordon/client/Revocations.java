@@ -134,6 +134,17 @@ final class Revocations {
         + " is revoked, replaced or of another cluster; do not retry with it";
   }
 
+  /** Learns the changes of the newest state, and fails if later ones may exist. */
+  void refreshChanges(Deadline deadline) throws IOException {
+    VerifiedState state = queries.fetchState(deadline);
+    boolean isRecent = state.isRecent(cluster.getParameters(), queries.getLogTimeMs());
+    downloadChanges();
+    if (!isRecent) {
+      throw new IOException(
+          "no standby returned a recent certified state, so the enrolled clients are unknown");
+    }
+  }
+
   /** Downloads the history if a known state has further operator changes. */
   synchronized void downloadChanges() throws IOException {
     long operatorSequence = queries.getKnownGlobalState().getOperatorSequence();
@@ -168,8 +179,7 @@ final class Revocations {
       lastRefreshStartNs = System.nanoTime();
       lastRefreshSucceeded = false;
       try {
-        queries.fetchState(new Deadline(QUERY_TIMEOUT_MS));
-        downloadChanges();
+        refreshChanges(new Deadline(QUERY_TIMEOUT_MS));
         lastRefreshSucceeded = true;
       } catch (IOException _) {
         // The changes that are already known remain certified.

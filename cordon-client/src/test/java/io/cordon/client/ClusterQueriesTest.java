@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterQueriesTest {
   private final TestCluster cluster =
@@ -94,6 +96,25 @@ class ClusterQueriesTest {
             });
     slowClockQueries.fetchState(new Deadline(20_000), /* needsQuorum= */ true);
     assertThat(slowClockQueries.getLogTimeMs()).isEqualTo(nowMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void onlyARecentStateShowsWhichClientsAreEnrolled(long ageMs) {
+    long nowMs = System.currentTimeMillis();
+    CertifiedState.Builder state =
+        authority.certifyState(nowMs - ageMs).toBuilder().setAgeMs(ageMs);
+    ClusterQueries isolatedQueries =
+        new ClusterQueries(
+            cluster.getIdentity(),
+            new LogTimeEstimator(() -> nowMs, () -> nowMs),
+            (_, _, _, _) ->
+                CompletableFuture.completedFuture(
+                    ManagerMessage.newBuilder().setState(state).build()));
+
+    assertThat(
+            new Revocations(cluster.getIdentity(), isolatedQueries).tryRefresh(System.nanoTime()))
+        .isEqualTo(ageMs == 0);
   }
 
   @Test

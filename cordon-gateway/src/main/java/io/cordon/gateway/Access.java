@@ -12,17 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param hostNames names besides loopback's that a Host header may have in plain HTTP
  */
 public record Access(Callers callers, @Nullable ServerCertificate tls, List<String> hostNames) {
-  static final String MISSING_TLS_ERROR = "a client certificate (.crt) needs --tls-keystore";
 
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|127(\\.\\d{1,3}){3}|\\[::1]");
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
-
-  public Access {
-    if (tls == null && callers.hasCertificates()) {
-      throw new IllegalArgumentException(MISSING_TLS_ERROR);
-    }
-  }
 
   /**
    * Throws {@link IllegalArgumentException} if tokens and requests would cross a network

@@ -8,6 +8,7 @@ import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.files.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -45,11 +46,10 @@ public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path
     }
   }
 
+  /** A URI keeps the bytes of a name that is not text in the locale's encoding. */
   public static Path replaceKeySuffix(Path keyFile, String suffix) {
-    String path = keyFile.toString();
-    return Path.of(
-        path.substring(0, path.length() - (path.endsWith(KEY_SUFFIX) ? KEY_SUFFIX.length() : 0))
-            + suffix);
+    String uri = keyFile.toUri().toString().replaceFirst("(\\.key)?/?$", "");
+    return keyFile.resolveSibling(Path.of(URI.create(uri + suffix)).getFileName());
   }
 
   List<FileVersion> readVersions() {

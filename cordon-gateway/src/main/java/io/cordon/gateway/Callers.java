@@ -50,19 +50,20 @@ public final class Callers {
   /** A caller that presents both credentials must present those of one key. */
   Optional<Caller> findCaller(
       @Nullable String authorization, @Nullable X509Certificate certificate) {
+    Snapshot current = snapshot;
+    Optional<Caller> certified =
+        certificate == null ? Optional.empty() : findByCertificate(current, certificate);
     if (authorization == null) {
-      return Optional.ofNullable(certificate).flatMap(this::findByCertificate);
+      return certified;
     }
     Optional<Caller> caller =
         authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
             ? Optional.ofNullable(
-                snapshot
+                current
                     .byTokenHash()
                     .get(hashToken(authorization.substring(SCHEME.length()).strip())))
             : Optional.empty();
-    return certificate == null || caller.equals(findByCertificate(certificate))
-        ? caller
-        : Optional.empty();
+    return certificate == null || caller.equals(certified) ? caller : Optional.empty();
   }
 
   List<Caller> listCallers() {
@@ -88,7 +89,7 @@ public final class Callers {
       @Override
       public void checkClientTrusted(X509Certificate[] chain, String authType)
           throws CertificateException {
-        if (findByCertificate(chain[0]).isEmpty()) {
+        if (findByCertificate(snapshot, chain[0]).isEmpty()) {
           throw new CertificateException("the client certificate is not listed or has expired");
         }
       }
@@ -106,7 +107,8 @@ public final class Callers {
     };
   }
 
-  private Optional<Caller> findByCertificate(X509Certificate certificate) {
+  private static Optional<Caller> findByCertificate(
+      Snapshot snapshot, X509Certificate certificate) {
     try {
       certificate.checkValidity();
       return Optional.ofNullable(snapshot.byCertificate().get(certificate));

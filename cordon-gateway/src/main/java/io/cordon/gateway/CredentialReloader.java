@@ -51,7 +51,7 @@ public final class CredentialReloader {
         errors.add(e.getMessage() + "; the loaded certificate stays in use");
       }
     } else if (callers.hasCertificates()) {
-      errors.add(Access.MISSING_TLS_ERROR);
+      errors.add("a client certificate (.crt) needs --tls-keystore");
     }
     errors.stream()
         .filter(error -> forced || !reportedErrors.contains(error))

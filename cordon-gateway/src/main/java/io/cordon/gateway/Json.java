@@ -20,6 +20,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -127,12 +128,20 @@ public final class Json {
     return encodeLine(tree);
   }
 
-  /** Returns a much smaller node with the same encoding. It can only be written. */
+  /**
+   * Returns a much smaller node that can only be written. Parsing its encoding gives {@code tree}
+   * again, so a whole decimal keeps a fraction.
+   */
   static JsonNode compactTree(JsonNode tree) {
-    byte[] line = encodeLine(tree);
+    ByteArrayOutputStream output = new ByteArrayOutputStream(INITIAL_LINE_BYTES);
+    try (JsonGenerator generator = new DecimalGenerator(MAPPER.createGenerator(output))) {
+      MAPPER.writeValue(generator, tree);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return MAPPER
         .getNodeFactory()
-        .rawValueNode(new RawValue(new String(line, 0, line.length - 1, StandardCharsets.UTF_8)));
+        .rawValueNode(new RawValue(output.toString(StandardCharsets.UTF_8)));
   }
 
   /** Encodes a tree, or maps, lists and scalars, with a final line feed. */
@@ -149,6 +158,17 @@ public final class Json {
       generator.writeRaw('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class DecimalGenerator extends JsonGeneratorDelegate {
+    DecimalGenerator(JsonGenerator generator) {
+      super(generator, /* delegateCopyMethods= */ false);
+    }
+
+    @Override
+    public void writeNumber(BigDecimal value) throws IOException {
+      super.writeNumber(value.scale() == 0 ? value.setScale(1) : value);
     }
   }
 

@@ -21,20 +21,30 @@ public final class ServerCertificate {
   private List<FileVersion> loadedVersions;
   private volatile SSLContext context;
 
+  /**
+   * A resumed session requests no certificate, so the first one needs a context without sessions.
+   */
+  private boolean hadClientCertificates;
+
   public ServerCertificate(Path keyStoreFile, Path passwordFile, Callers callers)
       throws IOException {
     this.keyStoreFile = keyStoreFile;
     this.passwordFile = passwordFile;
     this.callers = callers;
     loadedVersions = readVersions();
+    hadClientCertificates = callers.hasCertificates();
     context = readContext();
   }
 
   /** Affects only new connections. After a failure, the previous certificate stays in use. */
   public synchronized void reloadCertificate(boolean readsUnchangedFiles) throws IOException {
     List<FileVersion> versions = readVersions();
-    if (readsUnchangedFiles || !versions.equals(loadedVersions)) {
+    boolean hasClientCertificates = callers.hasCertificates();
+    if (readsUnchangedFiles
+        || !versions.equals(loadedVersions)
+        || hasClientCertificates != hadClientCertificates) {
       context = readContext();
+      hadClientCertificates = hasClientCertificates;
       loadedVersions = versions;
     }
   }

@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -96,14 +98,22 @@ public final class TraceExporter implements AutoCloseable {
    * had no cost beyond the noise. See journal/request-tracing.md.
    */
   public static TraceExporter createExporter(@Nullable String endpoint) {
+    return createExporter(endpoint, System::getenv);
+  }
+
+  static TraceExporter createExporter(
+      @Nullable String endpoint, Function<String, @Nullable String> environment) {
     Map<String, String> overrides =
         new HashMap<>(Map.of("otel.metrics.exporter", "none", "otel.logs.exporter", "none"));
     if (endpoint != null) {
       overrides.put("otel.exporter.otlp.endpoint", endpoint);
-    } else if (System.getenv("OTEL_EXPORTER_OTLP_ENDPOINT") == null
-        && System.getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == null) {
+    } else if (Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
+        .map(environment)
+        .allMatch(value -> value == null || value.isBlank())) {
       return DISABLED;
     }
+    // The gateway reads W3C headers itself, so another propagator's library need not be present.
+    overrides.put("otel.propagators", "tracecontext");
     Map<String, String> defaults =
         Map.of(
             "otel.service.name", "cordon-gateway",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,6 +28,16 @@ class JsonTest {
   }
 
   /** A name that two parses share is in a table that outlives the request. */
+  @Test
+  void anEchoGivesACodecTheSameNumbersAsItsRequest() {
+    ObjectNode request =
+        Json.parseObject("{\"a\":[5.00,5,0.0,50.0,5.25,-7e0]}".getBytes(StandardCharsets.UTF_8));
+    ObjectNode echo = Json.parseResponse(Json.encodeTree(Json.compactTree(request)));
+
+    assertThat(Json.convertToMap(echo)).isEqualTo(Json.convertToMap(request));
+    assertThat(RequestAnnotation.hashJson(echo)).isEqualTo(RequestAnnotation.hashJson(request));
+  }
+
   @Test
   void noFieldNameIsRetainedBetweenParses() {
     byte[] body = ("{\"" + "n".repeat(40_000) + "\":1}").getBytes(UTF_8);

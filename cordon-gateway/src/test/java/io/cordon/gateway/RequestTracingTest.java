@@ -132,6 +132,11 @@ class RequestTracingTest extends GatewayFixture {
   }
 
   @Test
+  void anEmptyEndpointVariableIsUnset() {
+    assertThat(TraceExporter.createExporter(null, _ -> "")).isSameAs(TraceExporter.DISABLED);
+  }
+
+  @Test
   void anEndpointWithoutASchemeIsRefused() {
     assertThatThrownBy(() -> TraceExporter.createExporter("collector"))
         .isInstanceOf(IllegalArgumentException.class)

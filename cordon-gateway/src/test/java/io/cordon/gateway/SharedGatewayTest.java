@@ -18,11 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -146,6 +149,64 @@ class SharedGatewayTest extends GatewayFixture {
   }
 
   @Test
+  void aCertificateWithoutTlsIsReportedAndDisablesNoOtherCaller() throws Exception {
+    writeKeys(2);
+    createCertificate("1", "+0d");
+    gateway.close();
+    startGateway(new Access(readCallers(), null, List.of()));
+    createReloader(keyDirectory, null).reloadCredentials(false);
+
+    assertThat(messages).singleElement().asString().contains("--tls-keystore");
+    assertThat(findAuthenticatedId(readAuthorization(0))).contains(0);
+  }
+
+  @Test
+  void aKeyWhoseNameIsNoTextGetsItsToken() throws Exception {
+    writeKeys(1);
+    Files.move(
+        keyDirectory.resolve("0.key"), Path.of(URI.create(keyDirectory.toUri() + "m%FC.key")));
+
+    assertThat(readCallers().countKeys()).isOne();
+    assertThat(Files.exists(Path.of(URI.create(keyDirectory.toUri() + "m%FC.token")))).isTrue();
+  }
+
+  @Test
+  void aReloadRejectsNoCallerThatPresentsBothCredentials() throws Exception {
+    writeKeys(1);
+    readCallers();
+    X509Certificate certificate =
+        (X509Certificate) createCertificate("0", "+0d").getCertificate("mykey");
+    Callers loaded = readCallers();
+    String authorization = readAuthorization(0);
+    List<CallerFiles> files = CallerFiles.listDirectory(keyDirectory);
+    CompletableFuture<Void> reloads =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 1_000).forEach(_ -> loader.loadCallers(files, true)));
+
+    while (!reloads.isDone()) {
+      assertThat(loaded.findCaller(authorization, certificate).isPresent()).isTrue();
+    }
+    reloads.join();
+  }
+
+  @Test
+  void aSessionFromBeforeTheFirstClientCertificateIsNotResumed() throws Exception {
+    writeKeys(1);
+    KeyStore server = createCertificate("server", "+0d");
+    SSLContext callerContext = createClientContext(server, createCertificate("pending", "+0d"));
+    ServerCertificate tls =
+        new ServerCertificate(
+            keyDirectory.resolve("server.p12"), keyDirectory.resolve("password"), readCallers());
+    gateway.close();
+    startGateway(new Access(loader.getCallers(), tls, List.of()));
+    assertProblem(sendWithContext(callerContext, null), 401, false);
+
+    Files.move(keyDirectory.resolve("pending.crt"), keyDirectory.resolve("0.crt"));
+    createReloader(keyDirectory, tls).reloadCredentials(false);
+    parseBody(sendWithContext(callerContext, null), 200);
+  }
+
+  @Test
   void onlyAListedAndUnexpiredCertificateSelectsAKey() throws Exception {
     writeKeys(3);
     KeyStore listed = createCertificate("1", "+0d");
@@ -153,8 +214,6 @@ class SharedGatewayTest extends GatewayFixture {
     KeyStore server = createCertificate("server", "+0d");
     Callers loaded = readCallers();
     assertThat(keyDirectory.resolve("1.token")).doesNotExist();
-    assertThatThrownBy(() -> new Access(loaded, null, List.of()))
-        .hasMessageContaining("--tls-keystore");
     gateway.close();
     ServerCertificate tls =
         new ServerCertificate(
@@ -313,12 +372,22 @@ class SharedGatewayTest extends GatewayFixture {
 
   private HttpResponse<String> sendWithTls(
       KeyStore server, @Nullable KeyStore caller, @Nullable String authorization) throws Exception {
+    return sendWithContext(createClientContext(server, caller), authorization);
+  }
+
+  private SSLContext createClientContext(KeyStore server, @Nullable KeyStore caller)
+      throws Exception {
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(server);
     KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(caller, readPassword());
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return tls;
+  }
+
+  private HttpResponse<String> sendWithContext(SSLContext tls, @Nullable String authorization)
+      throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(
                 URI.create("https://127.0.0.1:" + gateway.getAddress().getPort() + "/v1/requests"))

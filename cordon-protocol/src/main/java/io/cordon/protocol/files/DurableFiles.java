@@ -69,12 +69,21 @@ public final class DurableFiles {
     return directory;
   }
 
-  /** Writes a new file that only its owner can read. It never replaces a file or follows a link. */
+  /**
+   * Writes a new file that only its owner can read. It never replaces a file or follows a link, and
+   * leaves none after a failure.
+   */
   public static void writePrivateFile(Path file, byte[] content) throws IOException {
-    try (OutputStream output = createPrivateFile(file)) {
-      output.write(content);
+    OutputStream output = createPrivateFile(file);
+    try {
+      try (output) {
+        output.write(content);
+      }
+      syncWithParent(file);
+    } catch (IOException e) {
+      Files.deleteIfExists(file);
+      throw e;
     }
-    syncWithParent(file);
   }
 
   /** As {@link #writePrivateFile}, for streamed content. The caller syncs the file. */

@@ -67,6 +67,20 @@ class FilesTest {
   }
 
   @Test
+  void aFailedWriteLeavesNoPrivateFile(@TempDir Path directory) {
+    Path file = directory.resolve("token");
+    // An interrupt fails the write after the file has been created, as a full disk does.
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> DurableFiles.writePrivateFile(file, new byte[1]))
+          .isInstanceOf(IOException.class);
+    } finally {
+      Thread.interrupted();
+    }
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
   void genesisErrorsNameTheFileAndCause(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("genesis.json");
     assertThatThrownBy(() -> GenesisFile.readGenesis(file)).hasMessage(file + ": does not exist");
