@@ -43,7 +43,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   /** The core counts its call ids from zero and never reaches this. */
   private static final long FIRST_QUERY_CALL_ID = 1L << 62;
 
-  private record Call(int host, CompletableFuture<ManagerMessage> reply) {}
+  private record Call(int host, int maxReplyBytes, CompletableFuture<ManagerMessage> reply) {}
 
   private final List<? extends Executor> workers;
   private final ClientTransport transport;
@@ -116,7 +116,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
       int host, Host endpoint, ClientMessage.Builder message, long timeoutMs) {
     long callId = nextCallId.incrementAndGet();
     CompletableFuture<ManagerMessage> reply = new CompletableFuture<>();
-    calls.put(callId, new Call(host, reply));
+    calls.put(callId, new Call(host, ReplyLimits.getMaxReplyBytes(message.getCallCase()), reply));
     transport.send(host, endpoint, message.setCallId(callId).build().toByteString());
     return reply
         .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
@@ -159,6 +159,17 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   void waitUntilClosed() {
     aborted.join();
     transport.close();
+  }
+
+  @Override
+  public boolean admitReply(int host, int domain, int byteCount) {
+    if (queries.replyLimits.isWithinCommonLimit(byteCount)
+        || calls.values().stream()
+            .anyMatch(call -> call.host() == host && byteCount <= call.maxReplyBytes())) {
+      return true;
+    }
+    queries.replyLimits.recordExcess(domain, byteCount, queries.getRoster().getMaxFaulty());
+    return queries.replyLimits.isWithinCommonLimit(byteCount);
   }
 
   @Override

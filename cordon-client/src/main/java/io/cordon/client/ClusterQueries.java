@@ -72,6 +72,9 @@ final class ClusterQueries {
   /** A standby refills the budget for one history page in 63 ms. */
   private static final long RATE_LIMIT_RETRY_MS = 100;
 
+  /** The event loops of one client share them. */
+  final ReplyLimits replyLimits;
+
   private final ClusterIdentity cluster;
   private final LogTimeEstimator logTime;
   private final HostCaller caller;
@@ -95,6 +98,7 @@ final class ClusterQueries {
     this.logTime = logTime;
     this.cluster = cluster;
     this.caller = caller;
+    replyLimits = new ReplyLimits(cluster.getObjectCount());
   }
 
   /** {@code listener} gets the chain of each verified state, and must not block. */

@@ -3,15 +3,24 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.client.core.ClientSession;
+import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +77,41 @@ class CordonClientTest {
 
     assertThat(state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())).isTrue();
     assertThat(sendRequest(1)).isInstanceOf(Outcome.Certified.class);
+  }
+
+  @Test
+  void stateAboveTheCommonLimitIsAcceptedOnceMoreThanFDomainsSendIt() throws IOException {
+    managers.paddingBytes = 3 << 20;
+
+    assertThat(client.getWarmup().waitForRecentState(TIMEOUT_MS)).isNotNull();
+  }
+
+  @Test
+  void oneHostsReplyAboveTheLimitOfItsCallIsNotReceived() throws Exception {
+    managers.paddingBytes = 20 << 20;
+    ClusterIdentity cluster = managers.cluster.getIdentity();
+    LogTimeEstimator logTime =
+        new LogTimeEstimator(System::currentTimeMillis, () -> System.nanoTime() / 1_000_000);
+    ClientLoop loop =
+        new ClientLoop(
+            cluster,
+            ClientOptions.DEFAULTS,
+            new ReceiptVerifier(cluster),
+            new ClientSession(cluster, new SecureRandom()),
+            logTime,
+            new ClusterQueries(cluster, logTime, (_, _, _, _) -> new CompletableFuture<>()),
+            List.<Executor>of(Runnable::run),
+            _ -> {});
+    ClientMessage.Builder call =
+        ClientMessage.newBuilder().setStateQuery(StateQuery.getDefaultInstance());
+
+    assertThat(loop.callHost(0, cluster.getGenesisRoster().getHost(0), call, TIMEOUT_MS))
+        .failsWithin(Duration.ofMillis(TIMEOUT_MS))
+        .withThrowableThat()
+        .withCauseInstanceOf(IOException.class);
+    assertThat(loop.getReceivedBytes(0)).isLessThan(10 << 20);
+    loop.startClosing();
+    loop.waitUntilClosed();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.cordon.fixtures.RecordedMetrics;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.fixtures.ScriptedAuthority;
@@ -46,6 +47,9 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
           .build();
   final List<Request> receivedRequests = new CopyOnWriteArrayList<>();
   volatile boolean rejecting;
+
+  /** Unknown bytes that are added to each reply. */
+  volatile int paddingBytes;
 
   private final ScriptedAuthority authority = new ScriptedAuthority(cluster);
   private final Map<Integer, IoLoop> loopsByHost = new HashMap<>();
@@ -99,6 +103,13 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
       }
     } else {
       return;
+    }
+    UnknownFieldSet.Field padding =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[paddingBytes]))
+            .build();
+    if (paddingBytes > 0) {
+      reply.setUnknownFields(UnknownFieldSet.newBuilder().addField(1_000, padding).build());
     }
     connection.send(reply.build().toByteString());
   }

@@ -49,6 +49,11 @@ public final class ServerCertificate {
     }
   }
 
+  static {
+    // CiphertextCounter charges only a connection's first handshake for its session.
+    System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+  }
+
   SSLEngine createEngine() {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);

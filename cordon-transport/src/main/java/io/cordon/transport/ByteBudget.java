@@ -18,6 +18,10 @@ final class ByteBudget {
     return usedBytes + byteCount <= limitBytes;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   void reserveBytes(long byteCount) {
     usedBytes += byteCount;
     reservationCount++;

@@ -5,11 +5,16 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.HostScheduler;
+import io.cordon.protocol.runtime.Metrics;
+import io.cordon.protocol.runtime.TrafficClass;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +24,27 @@ import org.jspecify.annotations.Nullable;
 public final class ClientTransport implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
+  /** For the incomplete replies of all hosts of one domain. */
+  private static final long INBOUND_BYTES_PER_DOMAIN = 2 << 20;
+
+  private static final Metrics NO_METRICS =
+      new Metrics() {
+        @Override
+        public LongConsumer registerCounter(String name, String description) {
+          return _ -> {};
+        }
+
+        @Override
+        public void registerGauge(String name, String description, LongSupplier value) {}
+      };
+
   /** Called on the event loop, and never inside {@link #send}. */
   public interface Listener {
+    /** Precedes the allocation of a reply. Returns false to close the connection instead. */
+    default boolean admitReply(int host, int domain, int byteCount) {
+      return true;
+    }
+
     void onMessage(int host, ByteString message);
 
     /**
@@ -31,6 +55,12 @@ public final class ClientTransport implements AutoCloseable {
   }
 
   private final IoLoop loop = new IoLoop("cordon-client");
+
+  /** Domains take turns by the time that their replies cost. */
+  private final HostScheduler scheduler =
+      new HostScheduler(loop.createSchedulerDriver(), NO_METRICS, /* domainCount= */ 1);
+
+  private final Map<Integer, ByteBudget> inboundBudgetsByDomain = new HashMap<>();
   private final Dialer dialer;
   private final Listener listener;
   private final Map<Integer, Link> linksByHost = new HashMap<>();
@@ -105,15 +135,18 @@ public final class ClientTransport implements AutoCloseable {
   }
 
   private Link createLink(int host, Host endpoint) {
+    int domain = endpoint.getDomain();
     ConnectionLimits limits =
         new ConnectionLimits(
             channel ->
                 channel == Channel.CLIENT
                     ? channel.getMaxMessageBytes()
                     : ConnectionLimits.FORBIDDEN,
-            ByteBudget.createUnlimited(),
+            inboundBudgetsByDomain.computeIfAbsent(
+                domain, _ -> new ByteBudget(INBOUND_BYTES_PER_DOMAIN)),
             MAX_QUEUED_BYTES,
-            ByteBudget.createUnlimited());
+            ByteBudget.createUnlimited(),
+            byteCount -> listener.admitReply(host, domain, byteCount));
     Link.Listener linkListener =
         new Link.Listener() {
           @Override
@@ -135,10 +168,8 @@ public final class ClientTransport implements AutoCloseable {
         ConnectionKind.CLIENT,
         limits,
         (_, task) ->
-            loop.defer(
-                () -> {
-                  long _ = task.getAsLong();
-                }),
+            scheduler.submitTask(
+                TrafficClass.CLIENTS, domain, () -> scheduler.addCost(task.getAsLong())),
         /* preferDialed= */ true,
         linkListener);
   }

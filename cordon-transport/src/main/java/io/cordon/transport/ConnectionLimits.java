@@ -1,6 +1,7 @@
 package io.cordon.transport;
 
 import io.cordon.protocol.runtime.Channel;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -10,15 +11,26 @@ import java.util.function.ToIntFunction;
  * @param inboundBudget memory for large messages that have not arrived in full
  * @param maxQueuedBytes the size of this connection's own outbound queue
  * @param outboundBudget memory for outbound queues
+ * @param inboundSizeCheck takes the size in each frame header, and returns false to end the
+ *     connection
  */
 record ConnectionLimits(
     ToIntFunction<Channel> maxInboundBytes,
     ByteBudget inboundBudget,
     long maxQueuedBytes,
-    ByteBudget outboundBudget) {
+    ByteBudget outboundBudget,
+    IntPredicate inboundSizeCheck) {
   static final int FORBIDDEN = -1;
 
   private static final long MIB = 1 << 20;
+
+  ConnectionLimits(
+      ToIntFunction<Channel> maxInboundBytes,
+      ByteBudget inboundBudget,
+      long maxQueuedBytes,
+      ByteBudget outboundBudget) {
+    this(maxInboundBytes, inboundBudget, maxQueuedBytes, outboundBudget, _ -> true);
+  }
 
   /**
    * Returns the limits that all connections of one kind with one domain share. A domain is the unit

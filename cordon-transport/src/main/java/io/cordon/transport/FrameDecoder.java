@@ -100,11 +100,13 @@ final class FrameDecoder {
     if (length <= UNRESERVED_BYTES) {
       return true;
     }
-    if (!limits.inboundBudget().hasCapacity(length)) {
+    // A message above the budget takes all of it, and so arrives alone.
+    int byteCount = (int) Math.min(length, limits.inboundBudget().getLimitBytes());
+    if (!limits.inboundBudget().hasCapacity(byteCount)) {
       return false;
     }
-    limits.inboundBudget().reserveBytes(length);
-    reservedBytes = length;
+    limits.inboundBudget().reserveBytes(byteCount);
+    reservedBytes = byteCount;
     reservationTimeMs = IoLoop.getMonotonicTimeMs();
     return true;
   }
@@ -117,6 +119,10 @@ final class FrameDecoder {
     if (length > maxBytes) {
       throw new InvalidMessageException(
           "%s message has %d bytes, the limit is %d", channel, length, maxBytes);
+    }
+    if (!limits.inboundSizeCheck().test((int) length)) {
+      throw new InvalidMessageException(
+          "%s message of %d bytes was not requested", channel, length);
     }
     return (int) length;
   }
