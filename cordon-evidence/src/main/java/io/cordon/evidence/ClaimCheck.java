@@ -32,7 +32,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     WorkMeter meter = new WorkMeter();
     meter.addBytes(delivery.getEvidence().size());
     try {
-      Evidence evidence = EvidenceVerifier.parseEvidence(delivery.getEvidence());
+      Evidence evidence = EvidenceVerifier.parseAccusation(delivery.getEvidence());
       if (!MessageDigests.hashEvidence(evidence).equals(claim.getEvidenceDigest())) {
         throw new InvalidMessageException("evidence does not have the claimed digest");
       }
@@ -53,6 +53,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       if (EvidenceVerifier.hasLegacyHeight(evidence.getWrongExecution())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
+      verifier.checkServiceLimits(evidence.getWrongExecution());
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder().clearEvidenceDigest().clearWrongRoot().build().equals(expected.build())

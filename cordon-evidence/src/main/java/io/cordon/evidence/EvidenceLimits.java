@@ -17,6 +17,11 @@ public final class EvidenceLimits {
 
   static final int MAX_OBJECTS = 1 << 19;
 
+  /** Execution reads the settings at each height and in requests, and no unit counts that. */
+  static final long MAX_SERVICE_READ_BYTES = 16 << 20;
+
+  static final int REQUESTS_PER_SERVICE_READ = 16;
+
   /** Accepted evidence must still decode inside a reply to a client or an exclusion record. */
   private static final int ENCLOSING_OBJECTS = 1 << 10;
 

@@ -34,6 +34,7 @@ import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.protocol.proto.WrongExecutionOrBuilder;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,31 @@ public final class EvidenceVerifier {
             Evidence.parser(), bytes, EvidenceLimits.getObjectLimit(bytes.size()));
     Messages.checkCanonical(evidence, bytes);
     return evidence;
+  }
+
+  /**
+   * As {@link #parseEvidence}, for evidence that no exclusion lists yet. Its fields are bounded.
+   */
+  static Evidence parseAccusation(ByteString bytes) throws InvalidMessageException {
+    EvidenceLimits.checkLimit("evidence size", bytes.size(), EvidenceLimits.MAX_EVIDENCE_BYTES);
+    Evidence evidence =
+        Messages.parseMessage(
+            Evidence.parser(), bytes, EvidenceLimits.getObjectLimit(bytes.size()));
+    Messages.checkCanonical(evidence, bytes);
+    return evidence;
+  }
+
+  /** See {@link ExecutionDispute#checkServiceLimits}. */
+  void checkServiceLimits(WrongExecution execution) throws InvalidMessageException {
+    new ExecutionDispute(cluster, execution).checkServiceLimits();
+  }
+
+  /** Returns a verifier that leaves every height undecided which needs the code of a jar. */
+  EvidenceVerifier createVerifierWithoutJars() {
+    return new EvidenceVerifier(
+        executionCluster,
+        version ->
+            version.getJarDigest().isEmpty() ? resolver.findService(version) : Optional.empty());
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Checkpoint;
@@ -117,6 +118,33 @@ final class ExecutionDispute {
       throw new InvalidMessageException("the entries include an abandonment");
     }
     return matchInputs(entries);
+  }
+
+  /**
+   * Bounds the work for the service versions, which the accuser can invent. One height under a real
+   * version is always within the limits. Records of earlier releases can exceed them, so only
+   * accusers and corroborators check this.
+   */
+  void checkServiceLimits() throws InvalidMessageException {
+    long maxServiceBytes =
+        evidence.getConfigsList().stream()
+            .mapToLong(config -> config.getService().getSerializedSize())
+            .max()
+            .orElse(0);
+    EvidenceLimits.checkLimit(
+        "service version size",
+        maxServiceBytes,
+        Limits.MAX_OPERATOR_CHANGE_BYTES + cluster.getGenesis().getService().getSerializedSize());
+    long readCount =
+        evidence.getBatchesList().stream()
+            .skip(1)
+            .mapToLong(
+                batch -> 1 + batch.getRequestsCount() / EvidenceLimits.REQUESTS_PER_SERVICE_READ)
+            .sum();
+    EvidenceLimits.checkLimit(
+        "size of all reads of the service version",
+        readCount * maxServiceBytes,
+        EvidenceLimits.MAX_SERVICE_READ_BYTES);
   }
 
   private void checkStatements() throws InvalidMessageException {

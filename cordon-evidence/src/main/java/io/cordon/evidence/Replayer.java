@@ -49,6 +49,7 @@ final class Replayer {
           "the service version of height " + input.entry().getHeight() + " is not available");
     }
     meter.addSignatures(input.batch().getRequestsCount());
+    meter.addBytes(version.getSerializedSize());
     long usedUnits = ExecutionLimits.MAX_BATCH_UNITS;
     try {
       ExecutedBatch executed =

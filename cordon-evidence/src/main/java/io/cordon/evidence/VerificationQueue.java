@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ final class VerificationQueue {
 
   private final RelayContext context;
   private final EvidenceVerifier verifier;
-  private final EvidenceVerifier verifierWithoutServices;
+  private final EvidenceVerifier verifierWithoutJars;
   private final CorroborationSender sender;
   private final NavigableMap<Integer, AccusingDomain> sources = new TreeMap<>();
   private final LongConsumer verifiedCounter;
@@ -58,7 +57,7 @@ final class VerificationQueue {
   VerificationQueue(RelayContext context, EvidenceVerifier verifier, CorroborationSender sender) {
     this.context = context;
     this.verifier = verifier;
-    verifierWithoutServices = new EvidenceVerifier(context.host().cluster(), _ -> Optional.empty());
+    verifierWithoutJars = verifier.createVerifierWithoutJars();
     this.sender = sender;
     Metrics metrics = context.getEnvironment().getMetrics();
     verifiedCounter =
@@ -235,14 +234,13 @@ final class VerificationQueue {
   }
 
   /**
-   * A liar can invent a state on which a service never returns, and a thread cannot be stopped.
-   * While such a call runs, evidence that needs a service is undecided, so at most two threads are
-   * lost.
+   * A liar can invent a state on which a jar never returns, and a thread cannot be stopped. While
+   * such a call runs, evidence that needs a jar is undecided, so at most two threads are lost.
    */
   private EvidenceVerifier selectVerifier() {
     return sources.values().stream()
             .anyMatch(source -> source.currentTurn != null && source.currentTurn.isOverdue)
-        ? verifierWithoutServices
+        ? verifierWithoutJars
         : verifier;
   }
 

@@ -54,6 +54,7 @@ public final class WrongExecutionBuilder {
           "a height was ordered for a jar before protocol version 5, so correct hosts can differ");
     }
     ExecutionDispute dispute = new ExecutionDispute(cluster, execution.build());
+    dispute.checkServiceLimits();
     List<ExecutionInput> verifiedInputs = dispute.verifyInputs();
     if (!startState.hasRoot(dispute.describeWrongRoot().getStartStateRoot())) {
       throw new InvalidMessageException(
@@ -70,7 +71,7 @@ public final class WrongExecutionBuilder {
           .setStateProof(recorder.encodeProof())
           .setExpectedHeaderDigest(Digests.computeDigest(Purpose.RESULT_HEADER, expected));
       Evidence evidence =
-          EvidenceVerifier.parseEvidence(
+          EvidenceVerifier.parseAccusation(
               Evidence.newBuilder().setWrongExecution(execution).build().toByteString());
       // The limits depend on the final size, and invalid evidence would cost this domain priority.
       EvidenceVerifier.verifyExecution(cluster, replayer, evidence, new WorkMeter());

@@ -76,7 +76,7 @@ class EvidenceRelayTest {
   }
 
   @Test
-  void verificationThatNeverReturnsDoesNotBlockEvidenceThatNeedsNoService()
+  void verificationThatNeverReturnsDoesNotBlockOtherDomainsEvidence()
       throws InvalidMessageException {
     RelayCluster small = new RelayCluster(4, 1, 1);
     ObjectHistory lies = new ObjectHistory(small.keys, 0, 2);
@@ -89,9 +89,9 @@ class EvidenceRelayTest {
     small.simulation.getHosts().forEach(host -> host.setComputeLatency(Latency.ofMs(1, 1)));
     small.getRelay(0).submitAccusation(lies.proveConflict(3));
     assertThat(small.waitUntilExcluded(3, 15_000)).isTrue();
-    // A host whose service has not returned starts no further call of it.
+
     small.getRelay(0).submitAccusation(lies.proveWrongRoot(2));
-    assertThat(small.waitUntilExcluded(2, 15_000)).isFalse();
+    assertThat(small.waitUntilExcluded(2, 15_000)).isTrue();
   }
 
   @Test
