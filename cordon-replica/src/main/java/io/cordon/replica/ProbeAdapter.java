@@ -47,6 +47,22 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   }
 
   @Override
+  public long getExecutingHeight() {
+    long height = copy.execution.getExecutedHeight() + 1;
+    return copy.execution.hasState() && copy.hasBatch(height) ? height : 0;
+  }
+
+  @Override
+  public boolean isFaulted() {
+    return copy.execution.isFaulted();
+  }
+
+  @Override
+  public boolean mayHaveFencedMembers() {
+    return copy.mayHaveFencedMembers();
+  }
+
+  @Override
   public @Nullable Batch findBatch(long height) {
     return copy.order.findPosition(height) instanceof OrderLog.Position position
             && copy.batches.findBatch(position.entry.getBatchDigest())

@@ -436,7 +436,7 @@ final class Replica implements ExecutionPipeline.Listener {
    * Fenced members would get complaints for the headers that they must not sign. This copy has no
    * fence if it was unreachable, or is a learner that was placed later.
    */
-  private boolean mayHaveFencedMembers() {
+  boolean mayHaveFencedMembers() {
     return fence.isSet() || findOverdueEntry(/* baseHeight= */ 0) != null;
   }
 

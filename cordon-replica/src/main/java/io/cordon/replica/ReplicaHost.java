@@ -416,8 +416,8 @@ public final class ReplicaHost {
         .filter(Objects::nonNull)
         .forEach(member -> member.requester.recordDelivery(host));
     for (Demand demand : message.getDemandsList()) {
-      if (replicas.findMember(demand.getObject()) instanceof Replica member) {
-        member.responder.acceptDemand(host, demand);
+      if (replicas.findHolder(demand.getObject()) instanceof Replica holder) {
+        holder.responder.acceptDemand(host, demand);
       }
     }
   }

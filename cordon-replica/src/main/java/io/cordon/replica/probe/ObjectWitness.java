@@ -16,6 +16,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.SignedGap;
+import io.cordon.replica.proto.StopReason;
 import io.cordon.replica.proto.VoteExemption;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,7 @@ final class ObjectWitness {
   private final WitnessBudget budget;
   private final AnswerValidator validator;
   private final DiskSpaceProofValidator diskSpaceProofs;
+  private final StopClaims stopClaims;
 
   /** Takes each member that has supplied a demanded item. */
   private final Consumer<Member> deliveryListener;
@@ -64,6 +66,7 @@ final class ObjectWitness {
     this.budget = budget;
     this.validator = validator;
     diskSpaceProofs = new DiskSpaceProofValidator(object, context, clock);
+    stopClaims = new StopClaims(object, context, clock, budget);
     this.deliveryListener = deliveryListener;
   }
 
@@ -77,6 +80,21 @@ final class ObjectWitness {
     newRequests.put(requesterHost, request);
     if (request.hasGap()) {
       acceptGap(requesterHost, request.getGap());
+    }
+  }
+
+  /** Takes the word of a member or learner. */
+  void acceptStopReason(Member copy, StopReason reason) {
+    if (reason == StopReason.STOP_REASON_UNSPECIFIED || reason == StopReason.UNRECOGNIZED) {
+      return;
+    }
+    stopClaims.recordClaim(copy, reason);
+    if (probesByReplica.containsKey(copy.getReplicaId())) {
+      stopClaims.queryCopies(copy);
+      if (stopClaims.isShared()) {
+        // Without f + 2 claims the member is still late, but stays out of purgatory.
+        recordDelivery(copy);
+      }
     }
   }
 
@@ -154,6 +172,7 @@ final class ObjectWitness {
           recordDelivery(member.getMember());
         }
         probe.removeObsoleteItems(status, member);
+        probe.removeExcusedItems(stopClaims.getConfirmedReason(member.getMember()));
       }
     }
     queriedRequests.forEach((host, request) -> applyRequest(host, request, status));

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbedBatch;
+import io.cordon.replica.proto.StopReason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +204,16 @@ final class Probe {
             ? 2 * clock.getBacklogAllowanceMs()
             : Math.max(2 * extensionMs, clock.getReportAllowanceMs());
     return clock.getRecordOverdueMs(reportStart.addTime(allowanceMs));
+  }
+
+  void removeExcusedItems(StopReason reason) {
+    if (reason != StopReason.STOP_REASON_UNSPECIFIED) {
+      headers.clear();
+    }
+    if (reason == StopReason.STOP_REASON_EXECUTION_FAILED) {
+      votes.clear();
+      reportStart = null;
+    }
   }
 
   void recordInvalidAnswer() {

@@ -30,6 +30,14 @@ public interface ProbedCopy {
    */
   List<Long> selectMissingHeights();
 
+  /** Returns the height that is being executed, or 0 if none is or its batch is missing. */
+  long getExecutingHeight();
+
+  boolean isFaulted();
+
+  /** Returns whether members can have been fenced, so that they must not sign new headers. */
+  boolean mayHaveFencedMembers();
+
   @Nullable Batch findBatch(long height);
 
   /**

@@ -10,6 +10,7 @@ import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 import io.cordon.replica.proto.SignedReservation;
+import io.cordon.replica.proto.StopReason;
 import io.cordon.replica.proto.VoteExemption;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the demands of witnesses for one member. */
+/** Answers the demands of witnesses for one member. A learner answers only with a stop reason. */
 public final class Responder {
   /** A gap shows batches to witnesses, so it is not named while a normal fetch can close it. */
   private static final long MIN_GAP_MS = 200;
@@ -26,6 +27,9 @@ public final class Responder {
   private static final long DEMAND_LIFETIME_MS = 2_000;
 
   private static final long MIN_SLOW_SYNC_MS = 500;
+
+  /** A height that executes for this long counts as one that does not return. */
+  private static final long MIN_STALLED_EXECUTION_MS = 800;
 
   /** How far the witness's log may be behind this host's. */
   private static final int MAX_WITNESS_LAG_ROUNDS = 16;
@@ -68,6 +72,9 @@ public final class Responder {
   /** The start of the sync that measures the disk, or null if none is running. */
   private @Nullable Long syncStartMs;
 
+  private long executingHeight;
+  private long executingSinceMs;
+
   public Responder(ProbeContext context, ProbedCopy copy) {
     this.context = context;
     this.copy = copy;
@@ -75,6 +82,11 @@ public final class Responder {
 
   /** Takes an untrusted demand of the known {@code host}. */
   public void acceptDemand(int host, Demand demand) {
+    reportStopReason(host);
+    if (demand.getAsksStopReason()
+        || context.findMember(copy.getObject(), copy.getReplicaId()) == null) {
+      return;
+    }
     Group group = context.clusterState().getGroup(copy.getObject());
     int requesterCount = group.getView().getMembersCount() + group.getCandidatesCount();
     demand.getBatchesList().forEach(batch -> acceptBatch(host, batch));
@@ -96,6 +108,22 @@ public final class Responder {
     }
     answerDemands();
     reportSlowSync(host);
+  }
+
+  private void reportStopReason(int witnessHost) {
+    if (executingHeight != copy.getExecutingHeight()) {
+      executingHeight = copy.getExecutingHeight();
+      executingSinceMs = context.getNowMs();
+    }
+    if (copy.isFaulted()
+        || (executingHeight != 0
+            && context.getNowMs() - executingSinceMs >= MIN_STALLED_EXECUTION_MS)) {
+      sendAnswer(
+          witnessHost, Answer.newBuilder().setStopReason(StopReason.STOP_REASON_EXECUTION_FAILED));
+    } else if (copy.mayHaveFencedMembers()) {
+      sendAnswer(
+          witnessHost, Answer.newBuilder().setStopReason(StopReason.STOP_REASON_SIGNING_SUSPENDED));
+    }
   }
 
   /** A disk that needs more than two suspicion timeouts has failed, and deserves purgatory. */

@@ -3,6 +3,7 @@ package io.cordon.replica.probe;
 import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
 import io.cordon.protocol.proto.ObjectStatus;
@@ -95,12 +96,15 @@ public final class Witness {
 
   /** Takes an untrusted answer of {@code host}. */
   public void acceptAnswer(int host, Answer answer) {
-    if (objects.get(answer.getObject()) instanceof ObjectWitness witness
-        && Views.findByHost(
-                context.clusterState().getGroup(answer.getObject()).getView().getMembersList(),
-                host)
-            instanceof Member accused) {
+    if (!(objects.get(answer.getObject()) instanceof ObjectWitness witness)) {
+      return;
+    }
+    Group group = context.clusterState().getGroup(answer.getObject());
+    if (Views.findByHost(group.getView().getMembersList(), host) instanceof Member accused) {
+      witness.acceptStopReason(accused, answer.getStopReason());
       witness.acceptAnswer(accused, answer);
+    } else if (Views.findByHost(group.getCandidatesList(), host) instanceof Member learner) {
+      witness.acceptStopReason(learner, answer.getStopReason());
     }
   }
 

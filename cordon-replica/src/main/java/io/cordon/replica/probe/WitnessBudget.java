@@ -33,6 +33,8 @@ final class WitnessBudget {
   private final DomainLimiter requestKib =
       new DomainLimiter(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 1 << 10);
 
+  private final DomainLimiter stopQueries =
+      new DomainLimiter(/* tokensPerSecond= */ 2, /* burstTokens= */ 4 * MAX_SHARE_COUNT);
   private long budgetTimeMs;
   private long lastRound;
   private long lastRoundTimeMs;
@@ -65,6 +67,11 @@ final class WitnessBudget {
             .sum();
     return requesterHost == context.host().host()
         || tryCharge(demands, requesterHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
+  }
+
+  /** One query goes to every copy of an object. */
+  boolean tryChargeStopQuery(int claimantHost) {
+    return tryCharge(stopQueries, claimantHost, 1);
   }
 
   boolean tryChargeHandover(int recipientHost, int sizeKib) {

@@ -1,0 +1,76 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedEnvironment;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.proto.View;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbeRequest;
+import io.cordon.simulator.faults.FaultyServices;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The service of object 0 fails, and one member asks every witness for what no member can give. */
+class FailedObjectProbeTest {
+  private static final List<Integer> HOSTS = IntStream.range(0, 7).boxed().toList();
+
+  private final Simulation simulation =
+      FailureCaseTest.createSimulation(
+          TestCluster.newBuilder()
+              .setDomains(HOSTS.size(), 1)
+              .setObjects(1, 5)
+              .addClientRole(Role.ROLE_BACKUP)
+              .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(100).build())
+              .build());
+
+  @ParameterizedTest
+  @EnumSource(names = {"OUT_OF_MEMORY", "NO_RETURN", "RESULT_PER_CALL"})
+  void probesOfAFailedObjectChangeNoViewAndCauseNoPurgatory(FaultyServices.Mode mode) {
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              simulation.cluster.startAll(simulation::createHandler);
+              simulation.waitUntilServing("the start", /* outage= */ false);
+              simulation.workload.startLoad(10);
+              simulation.runForMs(5_000);
+              View view = simulation.getClusterState().getGroup(0).getView();
+              long startTimeMs = simulation.getClusterState().getLogTimeMs();
+              simulation.faultyServices.setFault(mode, 0, startTimeMs, Long.MAX_VALUE);
+              simulation.monitor.setDivergent(0, mode != FaultyServices.Mode.OUT_OF_MEMORY);
+
+              runProbes(view, 12_000);
+              RecoveryQueries.queryHosts(simulation, HOSTS);
+              runProbes(view, 20_000);
+            });
+
+    assertThat(result.failure()).isNull();
+  }
+
+  private void runProbes(View view, long durationMs) {
+    SimulatedEnvironment requester =
+        simulation.cluster.getHost(view.getMembers(0).getHost()).getEnvironment();
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 250) {
+      ProbeRequest.Builder request = ProbeRequest.newBuilder();
+      for (Member member : view.getMembersList()) {
+        request
+            .addUnreportedReplicaIds(member.getReplicaId())
+            .addMissingHeadersBuilder()
+            .setReplicaId(member.getReplicaId())
+            .addHeights(simulation.getClusterState().getHead(0).getHeight());
+      }
+      ProbeMessage message = ProbeMessage.newBuilder().addRequests(request).build();
+      HOSTS.forEach(witness -> requester.send(witness, Channel.PROBE, message.toByteString()));
+      simulation.runForMs(250);
+
+      assertThat(simulation.getClusterState().getGlobalState().getPurgatoryList()).isEmpty();
+      assertThat(simulation.getClusterState().getGroup(0).getView()).isEqualTo(view);
+    }
+  }
+}
