@@ -3,6 +3,7 @@ package io.cordon.cli;
 import static io.cordon.cli.ServiceProcessProbe.executeRequest;
 import static io.cordon.cli.ServiceProcessProbe.readResult;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED;
+import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +11,12 @@ import io.cordon.api.Service;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.manager.ServiceJar;
+import io.cordon.manager.serviceprocess.DisposableProcess;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +51,26 @@ class ServiceProcessTest {
     assertThatThrownBy(() -> executeRequest(service, "halt"))
         .isInstanceOf(InternalError.class)
         .hasMessage("the service process is unavailable");
+  }
+
+  @Test
+  void aCallThatDoesNotReturnEndsWithItsDisposableProcessAndSparesTheSharedOne()
+      throws IOException {
+    Service service = loadService("if (name.length > 1) \"a\".repeat(60).matches(\"(.*a){30}b\");");
+    assertThat(readResult(service, "a")).isEqualTo(1);
+    ProcessHandle sharedProcess = ServiceProcessProbe.findProcess();
+
+    assertThatThrownBy(
+            () ->
+                DisposableProcess.runTask(
+                    () -> executeRequest(service, "hang"), Duration.ofSeconds(5)))
+        .isInstanceOf(InternalError.class);
+
+    assertThat(
+            DisposableProcess.runTask(() -> executeRequest(service, "a"), Duration.ofMinutes(2))
+                .getStatus())
+        .isEqualTo(RESULT_STATUS_EXECUTED);
+    assertThat(sharedProcess.isAlive()).isTrue();
   }
 
   @Test

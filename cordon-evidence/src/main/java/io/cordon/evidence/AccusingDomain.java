@@ -10,6 +10,8 @@ final class AccusingDomain {
   static final int MAX_QUEUED_OFFERS = 16;
   private static final long MIN_PENALTY_MS = 2_000;
   private static final long MAX_PENALTY_MS = 300_000;
+  private static final long MIN_TIMEOUT_PAUSE_MS = 120_000;
+  private static final long MAX_TIMEOUT_PAUSE_MS = 7_200_000;
 
   /** An offer and its progress: requested, then delivered, then being verified. */
   static final class Turn {
@@ -39,6 +41,7 @@ final class AccusingDomain {
   long penaltyMs;
 
   boolean isWakeUpScheduled;
+  private long timeoutPauseMs;
 
   AccusingDomain(int domain) {
     this.domain = domain;
@@ -52,6 +55,14 @@ final class AccusingDomain {
       eligibleAtMs += penaltyMs;
       queuedTurns.clear();
     }
+  }
+
+  /**
+   * Returns the pause after an overdue verification that proved nothing, whose work no meter has.
+   */
+  long recordTimeout() {
+    timeoutPauseMs = Math.clamp(2 * timeoutPauseMs, MIN_TIMEOUT_PAUSE_MS, MAX_TIMEOUT_PAUSE_MS);
+    return timeoutPauseMs;
   }
 
   /** Returns the size of the evidence that waits for verification, or -1 if none does. */

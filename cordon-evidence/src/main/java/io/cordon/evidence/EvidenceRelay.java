@@ -56,7 +56,7 @@ public final class EvidenceRelay {
     accuser = new Accuser(context);
     sender = new CorroborationSender(context, submit);
     archive = new EvidenceArchive(context, sender);
-    queue = new VerificationQueue(context, new EvidenceVerifier(host.cluster(), resolver), sender);
+    queue = new VerificationQueue(context, resolver, sender);
     host.environment()
         .getMetrics()
         .registerGauge(

@@ -34,7 +34,6 @@ import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.protocol.proto.WrongExecutionOrBuilder;
 import io.cordon.protocol.proto.WrongRoot;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,14 +102,6 @@ public final class EvidenceVerifier {
   /** See {@link ExecutionDispute#checkServiceLimits}. */
   void checkServiceLimits(WrongExecution execution) throws InvalidMessageException {
     new ExecutionDispute(cluster, execution).checkServiceLimits();
-  }
-
-  /** Returns a verifier that leaves every height undecided which needs the code of a jar. */
-  EvidenceVerifier createVerifierWithoutJars() {
-    return new EvidenceVerifier(
-        executionCluster,
-        version ->
-            version.getJarDigest().isEmpty() ? resolver.findService(version) : Optional.empty());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.cordon.evidence.proto.Offer;
 import io.cordon.evidence.proto.OfferReply;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.evidence.proto.RelayMessage;
+import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
@@ -20,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,16 +50,16 @@ final class VerificationQueue {
 
   private final RelayContext context;
   private final EvidenceVerifier verifier;
-  private final EvidenceVerifier verifierWithoutJars;
+  private final ServiceResolver resolver;
   private final CorroborationSender sender;
   private final NavigableMap<Integer, AccusingDomain> sources = new TreeMap<>();
   private final LongConsumer verifiedCounter;
   private final LongConsumer rejectedCounter;
 
-  VerificationQueue(RelayContext context, EvidenceVerifier verifier, CorroborationSender sender) {
+  VerificationQueue(RelayContext context, ServiceResolver resolver, CorroborationSender sender) {
     this.context = context;
-    this.verifier = verifier;
-    verifierWithoutJars = verifier.createVerifierWithoutJars();
+    this.resolver = resolver;
+    verifier = new EvidenceVerifier(context.host().cluster(), resolver);
     this.sender = sender;
     Metrics metrics = context.getEnvironment().getMetrics();
     verifiedCounter =
@@ -186,7 +188,7 @@ final class VerificationQueue {
         EpochChain chain = context.chain().get();
         GlobalState globalState = context.clusterState().getGlobalState();
         List<Group> groups = context.clusterState().listGroups();
-        EvidenceVerifier selected = selectVerifier();
+
         context
             .getEnvironment()
             .schedule(
@@ -198,7 +200,8 @@ final class VerificationQueue {
         context
             .getEnvironment()
             .compute(
-                () -> ClaimCheck.checkClaim(selected, chain, globalState, groups, delivery),
+                addTimeoutIfNeeded(
+                    () -> ClaimCheck.checkClaim(verifier, chain, globalState, groups, delivery)),
                 check -> finishVerification(source, turn, check));
       }
     }
@@ -220,6 +223,7 @@ final class VerificationQueue {
       pauseMs = claim.hasWrongRoot() ? pauseMs : 0;
     } else {
       rejectedCounter.accept(1);
+      pauseMs += turn.isOverdue ? source.recordTimeout() : 0;
       sendReply(turn.host, claim, check.status());
     }
     endTurn(source, pauseMs, check.isHostile());
@@ -235,13 +239,14 @@ final class VerificationQueue {
 
   /**
    * A liar can invent a state on which a jar never returns, and a thread cannot be stopped. While
-   * such a call runs, evidence that needs a jar is undecided, so at most two threads are lost.
+   * such a call runs, further verifications get a process that can, so at most two threads are
+   * lost.
    */
-  private EvidenceVerifier selectVerifier() {
+  private Supplier<ClaimCheck> addTimeoutIfNeeded(Supplier<ClaimCheck> task) {
     return sources.values().stream()
             .anyMatch(source -> source.currentTurn != null && source.currentTurn.isOverdue)
-        ? verifierWithoutJars
-        : verifier;
+        ? () -> resolver.runWithTimeout(task)
+        : task;
   }
 
   private boolean isSlotBusy(AccusingDomain.Turn turn) {

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Finds the code of a service version. Implementations are thread-safe. */
 public interface ServiceResolver {
@@ -38,6 +39,14 @@ public interface ServiceResolver {
    */
   static boolean isLegacyHeight(ServiceVersion version, OrderEntry entry) {
     return RuleSet.selectRules(version, entry) != RuleSet.CURRENT;
+  }
+
+  /**
+   * Runs {@code task} so that its calls of a jar end within a timeout, with a {@link
+   * VirtualMachineError}. That costs the start of a process.
+   */
+  default <T> T runWithTimeout(Supplier<T> task) {
+    return task.get();
   }
 
   /** Returns the SHA-256 of each service jar that this host has loaded. */

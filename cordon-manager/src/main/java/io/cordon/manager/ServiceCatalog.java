@@ -6,6 +6,7 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.manager.serviceprocess.DisposableProcess;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * jar's code runs only once its service or codec is requested.
  */
 public final class ServiceCatalog implements ServiceResolver {
+  /** Includes the start of a JVM on a busy host with one core. */
+  private static final Duration TASK_TIMEOUT = Duration.ofSeconds(30);
+
   /** The directory of jars, in a host directory and next to a client's genesis file. */
   public static final String DIRECTORY_NAME = "services";
 
@@ -125,6 +131,11 @@ public final class ServiceCatalog implements ServiceResolver {
             .findService(version)
             .map(service -> ServiceCodec.loadCodec(service.getName()))
         : findJarByDigest(version.getJarDigest()).flatMap(jar -> jar.findCodec(version.getName()));
+  }
+
+  @Override
+  public <T> T runWithTimeout(Supplier<T> task) {
+    return DisposableProcess.runTask(task, TASK_TIMEOUT);
   }
 
   private Optional<ServiceJar> findJarByDigest(ByteString digest) {

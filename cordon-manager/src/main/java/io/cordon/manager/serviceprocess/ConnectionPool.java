@@ -64,13 +64,15 @@ final class ConnectionPool {
           throw new InternalError("the service process is unavailable", e);
         }
       } catch (OutOfMemoryError e) {
-        ServiceProcess.recordHeapExhaustion(kind);
+        if (!DisposableProcess.isInUse()) {
+          ServiceProcess.recordHeapExhaustion(kind);
+        }
         if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
           throw e;
         }
       } catch (LinkageError e) {
         // A class of the JDK whose initializer lacked memory stays unusable in that process.
-        if (!ServiceProcess.stopIfHeapWasExhausted(kind)) {
+        if (DisposableProcess.isInUse() || !ServiceProcess.stopIfHeapWasExhausted(kind)) {
           throw e;
         }
         closeConnections(idleConnections);
@@ -105,7 +107,7 @@ final class ConnectionPool {
   private synchronized Connection openConnection() throws IOException {
     Connection connection = null;
     try {
-      connection = ServiceProcess.openConnection(kind);
+      connection = DisposableProcess.openConnection(kind);
       connection.output.writeLong(serviceId);
       MessageType type = connection.awaitMessage();
       if (type == MessageType.GET_JAR) {
@@ -131,7 +133,7 @@ final class ConnectionPool {
 
   /** In the other kinds of process, a jar that is loaded again could behave differently. */
   private void unloadOtherJars() {
-    if (kind != ProcessKind.CURRENT) {
+    if (kind != ProcessKind.CURRENT || DisposableProcess.isInUse()) {
       return;
     }
     synchronized (UNLOADABLE_POOLS) {

@@ -19,6 +19,7 @@ public final class RemoteService implements CachingService {
 
   private record Retention(Map<String, String> settings, OptionalLong retentionMs) {}
 
+  private final ServiceCode code;
   private final ConnectionPool pool;
   private final String name;
   private final boolean raisesStepLimit;
@@ -26,7 +27,9 @@ public final class RemoteService implements CachingService {
   /** Every batch needs the retention, which depends on the settings alone. */
   private volatile @Nullable Retention lastRetention;
 
-  private RemoteService(ConnectionPool pool, String name, boolean raisesStepLimit) {
+  private RemoteService(
+      ServiceCode code, ConnectionPool pool, String name, boolean raisesStepLimit) {
+    this.code = code;
     this.raisesStepLimit = raisesStepLimit;
     this.pool = pool;
     this.name = name;
@@ -55,12 +58,12 @@ public final class RemoteService implements CachingService {
             connection -> sendQuery(connection, MessageType.GET_NAME, /* settings= */ null),
             Connection::readString,
             () -> true);
-    return new RemoteService(pool, name, /* raisesStepLimit= */ false);
+    return new RemoteService(code, pool, name, /* raisesStepLimit= */ false);
   }
 
   @Override
   public CachingService raiseStepLimit() {
-    return new RemoteService(pool, name, /* raisesStepLimit= */ true);
+    return new RemoteService(code, pool, name, /* raisesStepLimit= */ true);
   }
 
   @Override
@@ -76,12 +79,13 @@ public final class RemoteService implements CachingService {
   @Override
   public byte[] executeWithRetry(
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry) {
-    return pool.callService(
-        connection ->
-            new ContextDispatcher(connection, context, prepareRetry)
-                .executeRequest(payload, raisesStepLimit),
-        Connection::readBytes,
-        () -> prepareRetry.test(new DiscardedAttemptException()));
+    return getPool()
+        .callService(
+            connection ->
+                new ContextDispatcher(connection, context, prepareRetry)
+                    .executeRequest(payload, raisesStepLimit),
+            Connection::readBytes,
+            () -> prepareRetry.test(new DiscardedAttemptException()));
   }
 
   @Override
@@ -90,31 +94,40 @@ public final class RemoteService implements CachingService {
       return last.retentionMs();
     }
     OptionalLong retentionMs =
-        pool.callService(
-            connection -> sendQuery(connection, MessageType.GET_RETENTION, settings),
-            connection -> {
-              long value = connection.input.readLong();
-              return connection.input.readBoolean() ? OptionalLong.of(value) : OptionalLong.empty();
-            },
-            () -> true);
+        getPool()
+            .callService(
+                connection -> sendQuery(connection, MessageType.GET_RETENTION, settings),
+                connection -> {
+                  long value = connection.input.readLong();
+                  return connection.input.readBoolean()
+                      ? OptionalLong.of(value)
+                      : OptionalLong.empty();
+                },
+                () -> true);
     lastRetention = new Retention(Map.copyOf(settings), retentionMs);
     return retentionMs;
   }
 
   @Override
   public int getRevision() {
-    return pool.callService(
-        connection -> sendQuery(connection, MessageType.GET_REVISION, /* settings= */ null),
-        connection -> connection.input.readInt(),
-        () -> true);
+    return getPool()
+        .callService(
+            connection -> sendQuery(connection, MessageType.GET_REVISION, /* settings= */ null),
+            connection -> connection.input.readInt(),
+            () -> true);
   }
 
   @Override
   public void validateSettings(Map<String, String> settings) {
-    pool.callService(
-        connection -> sendQuery(connection, MessageType.VALIDATE_SETTINGS, settings),
-        _ -> settings,
-        () -> true);
+    getPool()
+        .callService(
+            connection -> sendQuery(connection, MessageType.VALIDATE_SETTINGS, settings),
+            _ -> settings,
+            () -> true);
+  }
+
+  private ConnectionPool getPool() {
+    return DisposableProcess.selectPool(pool, code);
   }
 
   private static MessageType sendQuery(

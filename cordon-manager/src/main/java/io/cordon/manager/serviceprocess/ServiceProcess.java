@@ -30,7 +30,7 @@ final class ServiceProcess {
   private final Process process;
   private boolean wasHeapExhausted;
 
-  private ServiceProcess(ProcessKind kind) throws IOException {
+  ServiceProcess(ProcessKind kind) throws IOException {
     try {
       process = ProcessLauncher.startJvm(kind, directory.getPath());
     } catch (IOException e) {
@@ -71,7 +71,7 @@ final class ServiceProcess {
     return true;
   }
 
-  private Connection awaitConnection() throws IOException {
+  Connection awaitConnection() throws IOException {
     long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
     while (process.isAlive() && System.nanoTime() - deadlineNs < 0) {
       try {
@@ -93,8 +93,8 @@ final class ServiceProcess {
         SocketChannel.open(UnixDomainSocketAddress.of(directory.getPath().resolve(SOCKET_NAME))));
   }
 
-  private void destroyProcess() throws IOException {
-    process.destroyForcibly();
+  void destroyProcess() throws IOException {
+    process.destroyForcibly().onExit().join();
     directory.close();
   }
 }

@@ -1,0 +1,81 @@
+package io.cordon.manager.serviceprocess;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ServiceProcess} for one task, which is killed when the task ends or times out. A jar can
+ * hang inside the JDK on a state that a liar has invented, and no thread can be stopped.
+ */
+public final class DisposableProcess {
+  private static final ScopedValue<DisposableProcess> CURRENT = ScopedValue.newInstance();
+
+  private final Map<ConnectionPool, ConnectionPool> poolsBySharedPool = new HashMap<>();
+  private @Nullable ServiceProcess process;
+  private boolean isDestroyed;
+
+  private DisposableProcess() {}
+
+  /**
+   * Runs {@code task} on this thread. The process starts with its first call of a jar. After {@code
+   * timeout}, such calls throw a {@link VirtualMachineError}.
+   */
+  public static <T> T runTask(Supplier<T> task, Duration timeout) {
+    DisposableProcess disposable = new DisposableProcess();
+    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(disposable::destroyProcess);
+    try {
+      return ScopedValue.where(CURRENT, disposable).call(task::get);
+    } finally {
+      disposable.destroyProcess();
+    }
+  }
+
+  /** Returns whether this thread runs a task, whose calls must not affect the shared process. */
+  static boolean isInUse() {
+    return CURRENT.isBound();
+  }
+
+  /** Returns the pool for this thread's calls of {@code code}. */
+  static ConnectionPool selectPool(ConnectionPool sharedPool, ServiceCode code) {
+    return isInUse()
+        ? CURRENT.get().poolsBySharedPool.computeIfAbsent(sharedPool, _ -> new ConnectionPool(code))
+        : sharedPool;
+  }
+
+  /** Connects to the process of this thread's task, or outside a task to the shared one. */
+  static Connection openConnection(ProcessKind kind) throws IOException {
+    return isInUse()
+        ? CURRENT.get().startProcess(kind).awaitConnection()
+        : ServiceProcess.openConnection(kind);
+  }
+
+  /** In the other kinds of process, a result can depend on the jars that were loaded before. */
+  private synchronized ServiceProcess startProcess(ProcessKind kind) throws IOException {
+    if (isDestroyed || kind != ProcessKind.CURRENT) {
+      throw new IOException("the task has timed out, or needs the rules of an earlier release");
+    }
+    if (process == null) {
+      process = new ServiceProcess(kind);
+    }
+    return process;
+  }
+
+  private synchronized void destroyProcess() {
+    isDestroyed = true;
+    try {
+      if (process != null) {
+        process.destroyProcess();
+      }
+    } catch (IOException _) {
+      // The process is killed before its directory is closed.
+    }
+    process = null;
+  }
+}
