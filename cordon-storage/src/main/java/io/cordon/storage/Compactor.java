@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The thread that prepares the next segment and removes the oldest. Segments go strictly in order,
- * so a deletion record outlives every value that it deletes and never needs to be copied.
+ * so a deletion record outlives every value that it deletes and never needs to be copied. Its lock
+ * guards the files, and is never held while it waits for the writer.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -26,7 +27,7 @@ final class Compactor {
   /** A segment whose release is durable, and whose file could not be removed yet. */
   private @Nullable Segment releasedSegment;
 
-  private boolean failing;
+  private volatile boolean failing;
 
   Compactor(
       LogOptions options,
@@ -50,15 +51,40 @@ final class Compactor {
     }
   }
 
+  /**
+   * Called by the writer when the active segment is full and has no successor. If it just went on
+   * while this thread is starved, the reserve would not hold a copy of that segment, or not exist.
+   */
+  void prepareOverdueSegment() {
+    if (!failing) {
+      synchronized (this) {
+        chain.getActiveSegment().checkAttached();
+        try {
+          createNextSegment();
+        } catch (IOException e) {
+          reportFailure(e);
+        }
+        if (!reserve.isReleased()) {
+          restoreReserve();
+        }
+      }
+    }
+  }
+
   /** Throws only if a stored value cannot be read, or the store is detached. */
   void compactUntilClosed() throws IOException, InterruptedException {
     while (!queue.isClosed()) {
       maintainFiles();
+      if (!reserve.isReleased()) {
+        restoreReserve();
+      }
       Segment oldest = chain.getOldestCompleteSegment();
       if (oldest != null && releasedSegment == null && hasTooMuchGarbage()) {
         releaseSegment(oldest);
       } else {
-        restoreReserve();
+        if (reserve.isReleased()) {
+          restoreReserve();
+        }
         if (failing) {
           Thread.sleep(RETRY_DELAY_MS);
         }
@@ -77,7 +103,7 @@ final class Compactor {
   }
 
   /** A store of one segment has nothing to compact, and so needs no reserve. */
-  private void restoreReserve() {
+  private synchronized void restoreReserve() {
     try {
       if (reserve.isReleased()) {
         files.deleteFreeFiles();
@@ -85,6 +111,10 @@ final class Compactor {
       if (reserve.isReleased() || chain.getActiveSegment().getId() > Segment.FIRST_ID) {
         long largestBytes = Math.max(getSegmentBytes(), chain.getLargestSegmentBytes());
         reserve.restoreSpace(options.getReserveBytes(largestBytes));
+        if (!reserve.isReleased()) {
+          // A segment grows for as long as its successor cannot be created.
+          reserve.restoreSpace(options.getOversizedReserveBytes(largestBytes));
+        }
       }
     } catch (IOException e) {
       reportFailure(e);
@@ -124,7 +154,7 @@ final class Compactor {
   }
 
   /** A failure, such as a full disk, is retried later. The active segment grows meanwhile. */
-  private void maintainFiles() {
+  private synchronized void maintainFiles() {
     // Files are changed by path, which must not reach a directory that has replaced this store's.
     for (Segment segment : chain.listSegments()) {
       if (!segment.equals(releasedSegment)) {
@@ -137,13 +167,17 @@ final class Compactor {
         chain.removeOldestSegment();
         releasedSegment = null;
       }
-      if (needsNextSegment()) {
-        long id = chain.getActiveSegment().getId() + 1;
-        chain.setNextSegment(files.createSegment(id, options.prewrite() ? getSegmentBytes() : 0));
-      }
+      createNextSegment();
       failing = false;
     } catch (IOException e) {
       reportFailure(e);
+    }
+  }
+
+  private void createNextSegment() throws IOException {
+    if (needsNextSegment()) {
+      long id = chain.getActiveSegment().getId() + 1;
+      chain.setNextSegment(files.createSegment(id, options.prewrite() ? getSegmentBytes() : 0));
     }
   }
 

@@ -7,7 +7,7 @@ package io.cordon.storage;
  * @param prewrite whether new segments are filled with zeros, so that a sync changes no metadata
  * @param evictPages whether durable groups leave the page cache, for data that is rarely read
  * @param compactionStepBytes how much compaction can queue ahead of a caller's write
- * @param maxReserveBytes the largest size of the {@link SpaceReserve}, or 0 for none
+ * @param maxReserveBytes the largest usual size of the {@link SpaceReserve}, or 0 for none
  */
 record LogOptions(
     String name,
@@ -53,5 +53,12 @@ record LogOptions(
   /** Leaves room for a copy of the largest segment, and for as many queued writes. */
   int getReserveBytes(long largestSegmentBytes) {
     return Math.clamp(2 * largestSegmentBytes, maxReserveBytes / 4, maxReserveBytes);
+  }
+
+  /** Exceeds {@link #getReserveBytes} only if that would not hold the largest segment. */
+  int getOversizedReserveBytes(long largestSegmentBytes) {
+    return maxReserveBytes == 0
+        ? 0
+        : Math.clamp(largestSegmentBytes + maxReserveBytes / 4, 0, 1 << 30);
   }
 }

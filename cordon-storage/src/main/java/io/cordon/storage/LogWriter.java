@@ -30,6 +30,7 @@ final class LogWriter {
   private final LogIndex index;
   private final SegmentChain chain;
   private final SpaceReserve reserve;
+  private final Compactor compactor;
   private final Listener listener;
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(MIN_BUFFER_BYTES);
   private int smallGroupCount;
@@ -41,7 +42,9 @@ final class LogWriter {
       LogIndex index,
       SegmentChain chain,
       SpaceReserve reserve,
+      Compactor compactor,
       Listener listener) {
+    this.compactor = compactor;
     this.reserve = reserve;
     this.options = options;
     this.queue = queue;
@@ -79,6 +82,9 @@ final class LogWriter {
     }
     // A segment ends a little early, so that its last group rarely grows the file.
     int segmentBytes = options.getSegmentBytes(index.getLiveBytes());
+    if (segment.getEndOffset() >= segmentBytes && !chain.hasNextSegment()) {
+      compactor.prepareOverdueSegment();
+    }
     boolean full = segment.getEndOffset() + totalBytes >= segmentBytes - segmentBytes / 16;
     GroupHeader header =
         new GroupHeader(

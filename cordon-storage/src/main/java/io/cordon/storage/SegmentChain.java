@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The open segments of one store: complete ones, the active one, and at most one empty successor.
  * It is thread-safe. The writer advances it and the compactor does all file creation and removal,
- * so no commit waits for a directory change.
+ * so a commit waits for a directory change only if the compactor is a whole segment behind.
  */
 final class SegmentChain implements Closeable {
   private final Deque<Segment> completeSegments = new ArrayDeque<>();

@@ -93,6 +93,7 @@ final class WriteAheadLog implements Storage, Closeable {
             index,
             chain,
             reserve,
+            compactor,
             groupBytes -> {
               syncCounter.accept(1);
               byteCounter.accept(groupBytes);

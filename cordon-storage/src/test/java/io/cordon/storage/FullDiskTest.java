@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,10 +27,13 @@ class FullDiskTest {
   @TempDir private Path directory;
   private final TestLoop loop = new TestLoop();
   private volatile long capacityBytes = 40L * SEGMENT_BYTES;
+  private volatile CountDownLatch compactorReadGate = new CountDownLatch(0);
+  private volatile boolean isCompactorStalled;
   private WriteAheadLog log;
 
   @AfterEach
   void closeLog() throws IOException {
+    compactorReadGate.countDown();
     log.close();
   }
 
@@ -60,10 +64,33 @@ class FullDiskTest {
     loop.runUntil(log::isWritable);
   }
 
+  @Test
+  void storeCompactsItselfAfterTheDiskFilledWhileItsCompactorWasStalled() throws Exception {
+    WriteAheadLog.createStore(directory, new LimitedDisk());
+    openLog(true);
+    compactorReadGate = new CountDownLatch(1);
+    log.put(createKey(Integer.MAX_VALUE), VALUE);
+    while (!isCompactorStalled) {
+      log.put(createKey(0), VALUE);
+      loop.syncStorage(log);
+    }
+    int keyCount = writeUntilUnwritable();
+    compactorReadGate.countDown();
+
+    for (int key = 0; key < keyCount; key += 3) {
+      log.delete(createKey(key));
+    }
+    loop.runUntil(log::isWritable);
+  }
+
   /** Writes distinct keys until the store is not writable, and returns their number. */
   private int fillDisk(boolean prewrite) throws Exception {
     WriteAheadLog.createStore(directory, new LimitedDisk());
     openLog(prewrite);
+    return writeUntilUnwritable();
+  }
+
+  private int writeUntilUnwritable() throws Exception {
     int keyCount = 0;
     while (log.isWritable()) {
       AtomicBoolean synced = new AtomicBoolean();
@@ -117,6 +144,14 @@ class FullDiskTest {
 
         @Override
         public ByteBuffer readBytes(long offset, int length) throws IOException {
+          if (length == VALUE.size() && Thread.currentThread().getName().endsWith("compactor")) {
+            isCompactorStalled = true;
+            try {
+              compactorReadGate.await();
+            } catch (InterruptedException e) {
+              throw new IOException(e);
+            }
+          }
           return file.readBytes(offset, length);
         }
 
