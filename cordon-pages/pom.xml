@@ -23,5 +23,10 @@
       <artifactId>cordon-storage</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -22,7 +22,9 @@ final class DiskSpaceMonitor {
   DiskSpaceMonitor(Path dataDirectory, StateDirectories states) throws IOException {
     fileStore = Files.getFileStore(dataDirectory);
     this.states = states;
-    takeSample();
+    // An unreadable store must not keep the host from starting.
+    stateCapacityBytes = Long.MAX_VALUE;
+    tryTakeSample();
   }
 
   long getStateCapacityBytes() {

@@ -327,6 +327,7 @@ public final class Node implements EventHandler {
 
   private String findNotReadyReason(List<ReplicaStatus> replicaStatuses) {
     String failure = findServingFailure(replicaStatuses);
+    failure = failure.isEmpty() ? replicas.findDiskShortage() : failure;
     if (failure.isEmpty() && standby.isSyncOverdue()) {
       return "the log storage has completed no sync within the suspicion timeout";
     }

@@ -3,6 +3,7 @@ package io.cordon.pages;
 import io.cordon.execution.NodePosition;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,7 +55,31 @@ final class CompactionPass {
         victimIds.add(usage.segmentId());
       }
     }
+  }
+
+  /**
+   * Precedes each step. A victim is freed only when the pass ends, so this keeps only the emptiest
+   * ones whose records fit half of {@code availableBytes}; rewritten groups can take the other
+   * half. Returns false if not even one fits.
+   */
+  boolean limitVictims(long availableBytes) {
+    List<SegmentLog.Usage> candidates =
+        log.listUsage().stream()
+            .filter(usage -> victimIds.contains(usage.segmentId()))
+            .sorted(
+                Comparator.comparingDouble(usage -> (double) usage.liveBytes() / usage.fileBytes()))
+            .toList();
+    victimIds.clear();
+    long copiedBytes = 0;
+    for (SegmentLog.Usage usage : candidates) {
+      long maxBytes = victimIds.isEmpty() ? availableBytes : availableBytes / 2;
+      if (copiedBytes + usage.liveBytes() <= maxBytes) {
+        copiedBytes += usage.liveBytes();
+        victimIds.add(usage.segmentId());
+      }
+    }
     log.sealSegments(victimIds);
+    return candidates.isEmpty() || !victimIds.isEmpty();
   }
 
   /** Returns whether the last step was the final one. */

@@ -6,6 +6,7 @@ import io.cordon.execution.NodePosition;
 import io.cordon.execution.NodeRecord;
 import io.cordon.execution.PageStore;
 import io.cordon.execution.Subtree;
+import io.cordon.pages.DiskBudget.Purpose;
 import io.cordon.protocol.runtime.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +29,11 @@ public final class FilePageStore implements PageStore, Closeable {
     void applyChanges() throws IOException;
   }
 
+  /** A later version can be smaller, so a refused one is still tried this often. */
+  private static final int REFUSALS_PER_ATTEMPT = 20;
+
   private final StoreFiles files;
+  private final DiskBudget budget;
   private final SegmentLog log;
   private final RecordTrees trees;
 
@@ -41,10 +46,20 @@ public final class FilePageStore implements PageStore, Closeable {
   private volatile long stateBytes = -1;
   private boolean closed;
 
-  /** Opens the store, or creates it if there are no files. */
+  /** What the last version needed at least, if the budget refused it. */
+  private long refusedVersionBytes;
+
+  private int refusedVersionCount;
+
+  /** Opens the store, or creates it if there are no files. It can fill the disk. */
   public FilePageStore(StoreFiles files, GroupCache cache) throws IOException {
+    this(files, cache, new DiskBudget(/* disk= */ null));
+  }
+
+  FilePageStore(StoreFiles files, GroupCache cache, DiskBudget budget) throws IOException {
     this.files = files;
-    log = new SegmentLog(files);
+    this.budget = budget;
+    log = new SegmentLog(files, budget);
     trees = new RecordTrees(log, cache);
   }
 
@@ -82,15 +97,29 @@ public final class FilePageStore implements PageStore, Closeable {
   public synchronized void writeVersion(Subtree root) throws IOException {
     runTransaction(
         () -> {
-          StoredRoot base = findBase(NodePosition.ROOT);
-          deletedRoots.remove(root.getHash());
-          RecordAddress address = trees.writeSubtree(root, base, staged);
-          List<StoredRoot> versions = new ArrayList<>(listVersions());
-          versions.removeIf(version -> version.hash().equals(root.getHash()));
-          versions.add(new StoredRoot(NodePosition.ROOT, root.getHash(), address));
-          commitVersions(versions);
-          stateBytes = root.getByteCount();
+          if (refusedVersionBytes > 0 && ++refusedVersionCount % REFUSALS_PER_ATTEMPT != 0) {
+            budget.requireBytes(Purpose.VERSION, refusedVersionBytes);
+          }
+          log.startCharging(Purpose.VERSION);
+          try {
+            appendVersion(root);
+            refusedVersionBytes = 0;
+          } catch (DiskSpaceException e) {
+            refusedVersionBytes = log.getChargedBytes();
+            throw e;
+          }
         });
+  }
+
+  private void appendVersion(Subtree root) throws IOException {
+    StoredRoot base = findBase(NodePosition.ROOT);
+    deletedRoots.remove(root.getHash());
+    RecordAddress address = trees.writeSubtree(root, base, staged);
+    List<StoredRoot> versions = new ArrayList<>(listVersions());
+    versions.removeIf(version -> version.hash().equals(root.getHash()));
+    versions.add(new StoredRoot(NodePosition.ROOT, root.getHash(), address));
+    commitVersions(versions);
+    stateBytes = root.getByteCount();
   }
 
   @Override
@@ -105,6 +134,7 @@ public final class FilePageStore implements PageStore, Closeable {
     NodePosition position = subtree.getPosition();
     runTransaction(
         () -> {
+          log.startCharging(Purpose.IMPORT);
           log.useLargeSegments();
           RecordAddress address =
               trees.writeSubtree(subtree, sharesRecords ? findBase(position) : null, staged);
@@ -198,6 +228,13 @@ public final class FilePageStore implements PageStore, Closeable {
     }
   }
 
+  /** Like {@link #commitDeletions}, but for a caller that does not own the store. */
+  synchronized void commitDeletionsUnlessStaged() throws IOException {
+    if (!closed && staged.isEmpty()) {
+      commitDeletions();
+    }
+  }
+
   boolean isCompacting() {
     return compaction != null;
   }
@@ -219,6 +256,12 @@ public final class FilePageStore implements PageStore, Closeable {
       commitVersions(listVersions());
     }
     CompactionPass pass = compaction == null ? new CompactionPass(log, trees) : compaction;
+    // A pass whose step fails has advanced beyond its commits. Other failures do not affect it.
+    compaction = null;
+    if (!pass.limitVictims(budget.getAvailableBytes(Purpose.COMPACTION))) {
+      throw new DiskSpaceException(Purpose.COMPACTION, budget.getFreeBytes());
+    }
+    log.startCharging(Purpose.COMPACTION);
     log.commitChanges(pass.runStep(log.getCommittedManifest().versions(), hostLiveBytes));
     compaction = pass.isFinished() ? null : pass;
   }
@@ -255,7 +298,6 @@ public final class FilePageStore implements PageStore, Closeable {
 
   private void rollBackChanges() {
     staged.clear();
-    compaction = null;
     log.rollBackChanges();
   }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -27,9 +28,15 @@ public final class PageDirectory implements Closeable {
   /** Bounds the copying while old versions take most of that allowance. */
   private static final double MIN_GARBAGE_PER_LIVE_BYTE = 0.2;
 
+  /** On a disk that is low, this alone decides. A pass over less garbage can add more of it. */
+  private static final double LOW_DISK_GARBAGE_PER_LIVE_BYTE = 0.15;
+
   private static final long MIN_GARBAGE_BYTES = 256 << 10;
 
+  private record Excess(FilePageStore store, double byteCount, long fileBytes) {}
+
   private final StateDisk disk;
+  private final DiskBudget budget;
   private final GroupCache cache;
   private final Map<Long, FilePageStore> storesById = new ConcurrentHashMap<>();
 
@@ -40,7 +47,19 @@ public final class PageDirectory implements Closeable {
 
   public PageDirectory(StateDisk disk, long groupCacheBytes) {
     this.disk = disk;
+    budget = new DiskBudget(disk);
     cache = new GroupCache(groupCacheBytes);
+  }
+
+  public DiskBudget getBudget() {
+    return budget;
+  }
+
+  /** Reads the free space, and adapts the reserve to the stores. */
+  public void updateBudget() {
+    budget.setLargestStateBytes(
+        storesById.values().stream().mapToLong(FilePageStore::getStateBytes).max().orElse(0));
+    budget.takeSample();
   }
 
   public List<Long> listStoreIds() throws IOException {
@@ -53,7 +72,7 @@ public final class PageDirectory implements Closeable {
     if (store == null) {
       StoreFiles files = disk.openDirectory(id);
       try {
-        store = new FilePageStore(files, cache);
+        store = new FilePageStore(files, cache, budget);
       } catch (IOException e) {
         files.close();
         throw new IOException(
@@ -103,17 +122,30 @@ public final class PageDirectory implements Closeable {
 
   /** Reclaims a bounded amount of garbage, and returns false if none is due. */
   public boolean runCompactionStep() throws IOException {
+    return runCompactionStep(/* isUrgent= */ false);
+  }
+
+  /** With {@code isUrgent}, it acts as on a disk that is low. */
+  public boolean runCompactionStep(boolean isUrgent) throws IOException {
+    updateBudget();
+    boolean isLow = isUrgent || budget.isLow();
     List<FilePageStore> stores = new ArrayList<>(storesById.values());
     stores.removeAll(failedStores);
-    for (FilePageStore store : listDueStores(stores)) {
-      try {
+    FilePageStore current = null;
+    try {
+      for (FilePageStore store : isLow ? stores : List.<FilePageStore>of()) {
+        current = store;
+        store.commitDeletionsUnlessStaged();
+      }
+      for (FilePageStore store : listDueStores(stores, isLow)) {
+        current = store;
         if (store.runCompactionStep(getLiveBytes())) {
           return true;
         }
-      } catch (IOException e) {
-        failedStores.add(store);
-        throw e;
       }
+    } catch (IOException e) {
+      failedStores.add(Objects.requireNonNull(current));
+      throw e;
     }
     failedStores.clear();
     return false;
@@ -127,26 +159,31 @@ public final class PageDirectory implements Closeable {
   }
 
   /**
-   * Returns the stores with unfinished work, and then the one with the largest share of garbage.
+   * Returns the stores with unfinished work, and then the others with excess garbage, the one with
+   * the largest share first.
    */
-  private static List<FilePageStore> listDueStores(List<FilePageStore> stores) {
+  private static List<FilePageStore> listDueStores(List<FilePageStore> stores, boolean isLow) {
     List<FilePageStore> dueStores = new ArrayList<>(stores);
     dueStores.removeIf(store -> !store.isCompacting());
-    if (stores.stream().mapToDouble(PageDirectory::countExcessBytes).sum() > 0) {
-      stores.stream()
-          .filter(store -> countExcessBytes(store) > 0)
-          .max(Comparator.comparingDouble(store -> countExcessBytes(store) / store.getFileBytes()))
-          .ifPresent(dueStores::add);
+    // Writers change the sizes, which must not happen during a sort.
+    List<Excess> excesses = stores.stream().map(store -> measureExcess(store, isLow)).toList();
+    if (isLow || excesses.stream().mapToDouble(Excess::byteCount).sum() > 0) {
+      excesses.stream()
+          .filter(excess -> excess.byteCount > 0)
+          .sorted(Comparator.comparingDouble(excess -> -excess.byteCount / excess.fileBytes))
+          .forEach(excess -> dueStores.add(excess.store));
     }
     return dueStores;
   }
 
-  private static double countExcessBytes(FilePageStore store) {
+  private static Excess measureExcess(FilePageStore store, boolean isLow) {
     long liveBytes = store.getLiveBytes();
-    return store.getFileBytes()
-        - Math.max(
-            store.getStateBytes() * MAX_FILE_BYTES_PER_STATE_BYTE,
-            liveBytes
-                + Math.max(liveBytes * MIN_GARBAGE_PER_LIVE_BYTE, (double) MIN_GARBAGE_BYTES));
+    long fileBytes = store.getFileBytes();
+    double garbageShare = isLow ? LOW_DISK_GARBAGE_PER_LIVE_BYTE : MIN_GARBAGE_PER_LIVE_BYTE;
+    double allowedBytes =
+        Math.max(
+            isLow ? 0 : store.getStateBytes() * MAX_FILE_BYTES_PER_STATE_BYTE,
+            liveBytes + Math.max(liveBytes * garbageShare, (double) MIN_GARBAGE_BYTES));
+    return new Excess(store, fileBytes - allowedBytes, fileBytes);
   }
 }

@@ -55,6 +55,7 @@ final class SegmentLog {
   }
 
   private final StoreFiles files;
+  private final DiskBudget budget;
   private final Map<Integer, Segment> segmentsById = new ConcurrentHashMap<>();
   private final Map<Generation, Segment> heads = new EnumMap<>(Generation.class);
   private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
@@ -63,6 +64,8 @@ final class SegmentLog {
   private boolean hasNewFiles;
 
   private int minSegmentBytes = MIN_SEGMENT_BYTES;
+  private DiskBudget.Purpose purpose = DiskBudget.Purpose.VERSION;
+  private long chargedBytes;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
   private boolean manifestUncertain;
@@ -72,8 +75,9 @@ final class SegmentLog {
   private volatile long committedLiveBytes;
 
   /** Reads only the manifest. Appends go to new files, because the old ones can have torn ends. */
-  SegmentLog(StoreFiles files) throws IOException {
+  SegmentLog(StoreFiles files, DiskBudget budget) throws IOException {
     this.files = files;
+    this.budget = budget;
     Map<String, Long> sizesByName = files.listFiles();
     sizesByName.forEach(this::addExistingFile);
     if (sizesByName.get(Manifest.FILE_NAME) instanceof Long manifestBytes) {
@@ -168,8 +172,21 @@ final class SegmentLog {
     minSegmentBytes = IMPORT_SEGMENT_BYTES;
   }
 
+  /** Charges the following appends to {@code nextPurpose}. */
+  void startCharging(DiskBudget.Purpose nextPurpose) {
+    purpose = nextPurpose;
+    chargedBytes = 0;
+  }
+
+  /** Returns the bytes since {@link #startCharging}, including those of a refused write. */
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
   void flushRecords() throws IOException {
     if (bufferedSegment instanceof Segment segment) {
+      chargedBytes += writeBuffer.position();
+      budget.chargeBytes(purpose, writeBuffer.position());
       files.writeBytes(
           segment.fileName, segment.fileBytes - writeBuffer.position(), writeBuffer.flip());
       writeBuffer.clear();

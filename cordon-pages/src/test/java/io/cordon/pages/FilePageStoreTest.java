@@ -33,7 +33,8 @@ class FilePageStoreTest {
 
   /** Counts the bytes of the distinct records that the manifest's versions reach. */
   private static long countReachableBytes(MemoryFiles files) throws IOException {
-    SegmentLog log = new SegmentLog(files.copyAfterCrash(new Random(0), false));
+    SegmentLog log =
+        new SegmentLog(files.copyAfterCrash(new Random(0), false), new DiskBudget(null));
     Deque<RecordAddress> pending = new ArrayDeque<>();
     log.getCommittedManifest().versions().forEach(version -> pending.add(version.address()));
     Set<RecordAddress> reached = new HashSet<>();

@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.DiskPressure;
 import io.cordon.replica.store.StateVersions;
 import java.util.List;
 
@@ -31,18 +32,19 @@ final class MemoryPolicy {
     return hasExcessUnwrittenPages && copy.store.versions.hasUnwrittenCheckpoint();
   }
 
-  /** From half of the limit on, every checkpoint is written. */
-  void handleTick(List<Replica> copies) {
+  /** From half of the limit on, or what the disk has space for, every checkpoint is written. */
+  void handleTick(List<Replica> copies, DiskPressure disk) {
     long limitBytes = context.environment.getStateMemoryBytes();
     long unwrittenBytes =
         copies.stream().mapToLong(copy -> copy.store.versions.getUnwrittenBytes()).sum();
+    boolean isForced = unwrittenBytes > Math.min(limitBytes / 2, disk.getMaxUnwrittenBytes());
     boolean deletesVersions = ++tickCount % DELETION_TICKS == 0;
     for (Replica copy : copies) {
       StateVersions versions = copy.store.versions;
       if (deletesVersions) {
         versions.deleteUnusedVersions(copy.checkpoints.getStateHeights());
       }
-      versions.writeDueVersion(/* isForced= */ unwrittenBytes > limitBytes / 2);
+      versions.writeDueVersion(isForced);
     }
     hasExcessUnwrittenPages = unwrittenBytes > limitBytes;
     limitStateVersions(copies, limitBytes);

@@ -357,6 +357,11 @@ public final class ReplicaHost {
   }
 
   /** Returns one status for each local copy, retired ones included, in order of object. */
+  /** Returns why the host refuses new requests, or an empty string. */
+  public String findDiskShortage() {
+    return replicas.getDiskPressure().findShortage();
+  }
+
   public List<ReplicaStatus> getStatuses() {
     return replicas.listCopies().stream().map(Replica::getStatus).toList();
   }

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.MemoryReport;
 import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ReplicaRecord;
+import io.cordon.replica.store.DiskPressure;
 import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.ReplicaStore;
 import io.cordon.replica.store.ReplicaStores;
@@ -84,6 +85,10 @@ final class ReplicaSet {
     return storedResults;
   }
 
+  DiskPressure getDiskPressure() {
+    return stores.getDiskPressure();
+  }
+
   boolean lacksVersionMemory(Replica member) {
     return memory.lacksVersionMemory(member);
   }
@@ -151,8 +156,9 @@ final class ReplicaSet {
       deleteCopy(excess, "the host has too many retired copies");
     }
     resignExcessCandidate();
+    freeDiskSpace();
     List<Replica> copies = listCopies();
-    memory.handleTick(copies);
+    memory.handleTick(copies, stores.getDiskPressure());
     List<Replica> waitingCopies = replayOrder.selectWaitingCopies(copies);
     copies.forEach(
         copy -> copy.execution.setPaused(memory.awaitsWrite(copy) || waitingCopies.contains(copy)));
@@ -196,6 +202,17 @@ final class ReplicaSet {
       if (RetirementPolicy.isDeletable(excess)) {
         deleteCopy(excess, reason);
       }
+    }
+  }
+
+  private void freeDiskSpace() {
+    DiskPressure disk = stores.getDiskPressure();
+    long capacityBytes = context.environment.getStateCapacityBytes();
+    if (DiskSpacePolicy.selectStaleCopy(listCopies(), disk) instanceof Replica stale) {
+      deleteCopy(stale, "it is retired, and the disk is low");
+    } else if (DiskSpacePolicy.selectUnwritableCopy(listCopies(), disk, capacityBytes)
+        instanceof Replica unwritable) {
+      replaceCopy(unwritable, "its changed pages do not fit beside its snapshot");
     }
   }
 

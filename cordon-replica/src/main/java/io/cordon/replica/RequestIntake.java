@@ -144,6 +144,12 @@ final class RequestIntake {
           RefusalReason.REFUSAL_REASON_UNAVAILABLE,
           "the object's stored results exceed their share of the host's disk space");
     }
+    String diskShortage = replicas.getDiskPressure().findShortage();
+    if (replica != null
+        && !diskShortage.isEmpty()
+        && !replicas.getDiskPressure().admitsRequest(call.getObject(), replica.store.versions)) {
+      return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, diskShortage);
+    }
     if (replica != null && replicas.lacksVersionMemory(replica)) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_OVERLOADED,
@@ -205,6 +211,7 @@ final class RequestIntake {
     if (rejection != null) {
       refuseCall(call, rejection);
     } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
+      replicas.getDiskPressure().recordAdmission(call.getObject());
       replica.proposer.enqueueCall(call);
     }
   }

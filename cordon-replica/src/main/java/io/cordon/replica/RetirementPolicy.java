@@ -60,6 +60,7 @@ final class RetirementPolicy {
     return copy.role.hasGroup()
         && !copy.order.isForked()
         && !copy.store.snapshots.isDamaged()
+        && (!DiskSpacePolicy.isUnwritable(copy) || mayBeOnlySource(copy))
         && !precedesRestore(copy)
         && !lacksState(copy)
         && copy.checkpoints.getFirstDisputed() == null
@@ -220,7 +221,7 @@ final class RetirementPolicy {
         .orElse(null);
   }
 
-  private static long countActiveBytes(List<Replica> copies) {
+  static long countActiveBytes(List<Replica> copies) {
     return copies.stream()
         .filter(RetirementPolicy::isActive)
         .mapToLong(Replica::getStateBytes)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** Increments a counter and returns it. A lying instance adds more, and never hangs. */
@@ -14,6 +15,12 @@ final class CounterService implements Service {
   /** A lying instance runs out of memory on this payload. */
   static final String FAULT_PAYLOAD = "fault";
 
+  /** A payload with this prefix also replaces {@link #FILL_BYTES} of values that it names. */
+  static final String FILL_PREFIX = "fill ";
+
+  static final long FILL_BYTES = 192_000;
+
+  private static final int FILL_VALUE_BYTES = 16_000;
   private static final byte[] KEY = "count".getBytes(UTF_8);
 
   /** Stands for a call that never returns: {@link TestHost} drops the task that throws it. */
@@ -43,6 +50,12 @@ final class CounterService implements Service {
     long count = context.get(KEY).map(bytes -> Long.parseLong(new String(bytes, UTF_8))).orElse(0L);
     byte[] next = Long.toString(count + (lying.getAsBoolean() ? 1000 : 1)).getBytes(UTF_8);
     context.put(KEY, next);
+    String text = new String(payload, UTF_8);
+    if (text.startsWith(FILL_PREFIX)) {
+      for (int index = 0; index < FILL_BYTES / FILL_VALUE_BYTES; index++) {
+        context.put((text + " " + index).getBytes(UTF_8), Arrays.copyOf(next, FILL_VALUE_BYTES));
+      }
+    }
     return next;
   }
 }

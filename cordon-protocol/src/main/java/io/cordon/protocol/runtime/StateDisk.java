@@ -13,4 +13,7 @@ public interface StateDisk {
 
   /** Deletes an empty directory if it exists. */
   void deleteDirectory(long id) throws IOException;
+
+  /** Returns the free space of the file system. */
+  long getUsableBytes() throws IOException;
 }

@@ -4,6 +4,7 @@ import io.cordon.execution.NodeCache;
 import io.cordon.execution.NodePosition;
 import io.cordon.execution.StateChunk;
 import io.cordon.execution.StoredStates;
+import io.cordon.pages.DiskSpaceException;
 import io.cordon.pages.FilePageStore;
 import io.cordon.pages.PageDirectory;
 import io.cordon.protocol.runtime.Environment;
@@ -35,6 +36,7 @@ final class HostPages {
   private static final long FIRST_COMPACTION_DELAY_MS = 10_000;
 
   private static final long WARNING_INTERVAL_MS = 10_000;
+  private static final long DELETION_RETRY_DELAY_MS = 10_000;
   private static final int GROUP_CACHE_DIVISOR = 3;
 
   /** A check reads the sizes of about 20 files. */
@@ -46,6 +48,7 @@ final class HostPages {
   private static final long RELEASED_LIFETIME_MS = 600_000;
 
   final DiskQueue writeQueue;
+  final DiskPressure pressure;
   private final Environment environment;
   private final DiskQueue compactionQueue;
   private final PageDirectory directory;
@@ -65,6 +68,7 @@ final class HostPages {
     compactionQueue = new DiskQueue(environment);
     long groupCacheBytes = environment.getStateCacheBytes() / GROUP_CACHE_DIVISOR;
     directory = new PageDirectory(environment.getStateDisk(), groupCacheBytes);
+    pressure = new DiskPressure(environment, directory.getBudget());
     nodeCache = new NodeCache(environment.getStateCacheBytes() - groupCacheBytes);
     Metrics metrics = environment.getMetrics();
     errorCounter = metrics.registerCounter("page_errors", "Failed reads and writes of page files");
@@ -86,7 +90,10 @@ final class HostPages {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    environment.schedule(FIRST_COMPACTION_DELAY_MS, this::runCompactionStep);
+    directory.updateBudget();
+    environment.schedule(
+        pressure.isLow() ? COMPACTION_INTERVAL_MS : FIRST_COMPACTION_DELAY_MS,
+        this::runCompactionStep);
     new ScrubScheduler(environment, this, pagesByPartition.values()).scheduleStep();
     environment.scheduleRepeating(COMPACTION_INTERVAL_MS, this::deleteExcessPages);
   }
@@ -129,7 +136,8 @@ final class HostPages {
 
   /** Deletes the released stores that have a successor, or all if the disk is short of space. */
   private void deleteExcessPages() {
-    boolean lacksSpace = directory.getLiveBytes() > environment.getStateCapacityBytes();
+    boolean lacksSpace =
+        pressure.isLow() || directory.getLiveBytes() > environment.getStateCapacityBytes();
     new TreeMap<>(releasedPages)
         .forEach(
             (partition, pages) -> {
@@ -145,7 +153,7 @@ final class HostPages {
     }
   }
 
-  /** The next start repeats a deletion that fails. */
+  /** A deletion that fails is repeated, also by the next start. */
   private void deletePages(long partition) {
     writeQueue.addTask(
         () -> {
@@ -153,10 +161,16 @@ final class HostPages {
           return partition;
         },
         _ -> {},
-        this::reportError);
+        error -> {
+          reportError(error);
+          environment.schedule(DELETION_RETRY_DELAY_MS, () -> deletePages(partition));
+        });
   }
 
   void reportError(Exception error) {
+    if (error instanceof DiskSpaceException refusal) {
+      pressure.recordRefusal(refusal);
+    }
     errorCounter.accept(1);
     if (environment.getMonotonicTimeMs() >= nextWarningMs) {
       nextWarningMs = environment.getMonotonicTimeMs() + WARNING_INTERVAL_MS;
@@ -194,12 +208,13 @@ final class HostPages {
     if (checksFiles) {
       nextFileCheckMs = environment.getMonotonicTimeMs() + COMPACTION_INTERVAL_MS;
     }
+    boolean isUrgent = pressure.isLow();
     compactionQueue.addTask(
         () -> {
           if (checksFiles) {
             directory.checkNextStores(CHECKED_STORES_PER_INTERVAL);
           }
-          return directory.runCompactionStep();
+          return directory.runCompactionStep(isUrgent);
         },
         hasAdvanced -> {
           if (hasAdvanced) {

@@ -43,6 +43,10 @@ public final class ReplicaStores {
     snapshotStorage = environment.getSnapshotStorage();
   }
 
+  public DiskPressure getDiskPressure() {
+    return pages.pressure;
+  }
+
   /** Opens every copy on disk. */
   public List<ReplicaStore> recoverStores() {
     Map<Long, ReplicaRecord> records = recoverRecords();

@@ -59,6 +59,7 @@ public final class StateVersions {
   private long writtenUnits;
   private long stateBytes;
   private long nextWriteMs = Long.MIN_VALUE;
+  private long firstFailureMs = Long.MAX_VALUE;
   private boolean writing;
 
   StateVersions(Environment environment, SnapshotStore snapshots) {
@@ -87,6 +88,16 @@ public final class StateVersions {
   /** Returns whether a write would free memory. */
   public boolean hasUnwrittenCheckpoint() {
     return newestUnwritten != null;
+  }
+
+  /** Returns whether further checkpoints can make a version obsolete. */
+  public boolean hasSeveralVersions() {
+    return versionsByHeight.size() > 1;
+  }
+
+  /** Returns for how long every write of a version has failed, or 0. */
+  public long getFailingMs() {
+    return firstFailureMs == Long.MAX_VALUE ? 0 : environment.getMonotonicTimeMs() - firstFailureMs;
   }
 
   /** Returns the height of the newest version, or -1 until the base state is loaded. */
@@ -170,12 +181,14 @@ public final class StateVersions {
   }
 
   private void allowRetry() {
+    firstFailureMs = Math.min(firstFailureMs, environment.getMonotonicTimeMs());
     writing = false;
     nextWriteMs = Long.MIN_VALUE;
   }
 
   private void addVersion(Candidate candidate) {
     writing = false;
+    firstFailureMs = Long.MAX_VALUE;
     writtenLogBytes = candidate.logBytes;
     writtenUnits = candidate.units;
     versionsByHeight.put(

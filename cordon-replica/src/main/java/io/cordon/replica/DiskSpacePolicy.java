@@ -1,0 +1,51 @@
+package io.cordon.replica;
+
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.View;
+import io.cordon.replica.store.DiskPressure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the copies that a host gives up when compaction does not free enough space. */
+final class DiskSpacePolicy {
+  private static final long MAX_UNWRITABLE_MS = 60_000;
+
+  private DiskSpacePolicy() {}
+
+  /** Returns a retired copy that can neither catch up nor be needed, if the disk is low. */
+  static @Nullable Replica selectStaleCopy(List<Replica> copies, DiskPressure disk) {
+    if (!disk.isLow()) {
+      return null;
+    }
+    return copies.stream()
+        .filter(copy -> copy.role.isRetired() && RetirementPolicy.isDeletable(copy))
+        .filter(copy -> !RetirementPolicy.isReusable(copy) || disk.isRefusingVersions())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns a copy whose changes do not fit beside its snapshot, although a new copy would fit. A
+   * long replay or a period without writes can cause that, and only a transfer ends it.
+   */
+  static @Nullable Replica selectUnwritableCopy(
+      List<Replica> copies, DiskPressure disk, long capacityBytes) {
+    if (!disk.isRefusingVersions() || RetirementPolicy.countActiveBytes(copies) > capacityBytes) {
+      return null;
+    }
+    List<Replica> unwritable = copies.stream().filter(DiskSpacePolicy::isUnwritable).toList();
+    // The space of the previous one can suffice for the others.
+    return unwritable.stream().allMatch(RetirementPolicy::isActive)
+        ? unwritable.stream().filter(DiskSpacePolicy::hasQuorumWithout).findFirst().orElse(null)
+        : null;
+  }
+
+  static boolean isUnwritable(Replica copy) {
+    return copy.store.versions.getFailingMs() >= MAX_UNWRITABLE_MS;
+  }
+
+  private static boolean hasQuorumWithout(Replica copy) {
+    View view = copy.role.getGroup().getView();
+    return view.getMembersCount() > Views.getQuorum(view) - (copy.role.isMember() ? 0 : 1);
+  }
+}

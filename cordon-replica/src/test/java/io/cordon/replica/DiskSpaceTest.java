@@ -1,0 +1,112 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedStateDisk;
+import io.cordon.protocol.proto.RefusalReason;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A host whose disk has space for one copy and the reserve, but not for two copies. */
+class DiskSpaceTest {
+  private static final int HOST = 4;
+  private static final int REQUEST_COUNT = 250;
+  private static final long STATE_BYTES = REQUEST_COUNT * CounterService.FILL_BYTES;
+
+  private final ReplicaHarness harness = new ReplicaHarness(5);
+
+  @BeforeEach
+  void createState() {
+    harness.waitForJoin(HOST, 1_000);
+    replaceAllValues();
+    harness.runLoad(0, 10_000);
+    getDisk().setCapacityBytes(STATE_BYTES * 18 / 10);
+  }
+
+  @Test
+  void aHostBelowItsReserveRefusesRequestsUntilItHasSpace() {
+    getDisk().setCapacityBytes(getDisk().countBytes() + (9 << 20));
+    harness.cluster.runForMs(1_100);
+
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).contains("short of space");
+    // The first request is admitted if the copy has an old version.
+    harness.waitForReply(harness.sendIncrement(HOST));
+    assertThat(harness.waitForReply(harness.sendIncrement(HOST)).getRefusal().getReason())
+        .isEqualTo(RefusalReason.REFUSAL_REASON_UNAVAILABLE);
+    long count = harness.incrementCounter(0);
+
+    getDisk().setCapacityBytes(2 * STATE_BYTES);
+    harness.cluster.runForMs(4_000);
+    assertThat(harness.incrementCounter(HOST)).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aHostWhoseOldVersionsTakeItsReserveAdmitsEnoughRequestsToDeleteThem() {
+    getDisk().setCapacityBytes(3 * STATE_BYTES);
+    replaceAllValues();
+    harness.cluster.runForMs(30_000);
+    getDisk().setCapacityBytes(getDisk().countBytes() + (19 << 20));
+    harness.cluster.runForMs(10_000);
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isNotEmpty();
+
+    for (int second = 0; second < 40; second++) {
+      harness.sendIncrement(HOST);
+      harness.cluster.runForMs(1_000);
+    }
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isEmpty();
+  }
+
+  @Test
+  void aStaleCopyMakesWayForItsSuccessor() {
+    harness.getHost(HOST).crash();
+    harness.removeMember(HOST);
+    replaceAllValues();
+    // The peers delete the history that the copy lacks.
+    harness.runLoad(0, 25_000);
+
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(100);
+    assertRejoins();
+  }
+
+  @Test
+  void aMemberWhoseChangesDoNotFitBesideItsSnapshotIsRebuilt() {
+    long replicaId = harness.group.findMember(HOST).getReplicaId();
+    getDisk().setFull(true);
+    replaceAllValues();
+    harness.runLoad(0, 2_000);
+    getDisk().setFull(false);
+
+    harness.waitUntil(() -> harness.log.resignedIds.contains(replicaId), 65_000);
+    harness.runLoad(0, 3_000);
+    assertRejoins();
+  }
+
+  private void assertRejoins() {
+    harness.group.addCandidate(HOST);
+    for (int step = 0; step < 20 && harness.group.findMember(HOST) == null; step++) {
+      harness.runLoad(0, 1_000);
+    }
+    harness.waitForJoin(HOST, 1_000);
+    harness.cluster.runForMs(3_000);
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isEmpty();
+  }
+
+  private void replaceAllValues() {
+    for (int start = 0; start < REQUEST_COUNT; start += 10) {
+      List<Long> callIds =
+          IntStream.range(start, start + 10)
+              .mapToObj(index -> harness.createRequest(0, 0, CounterService.FILL_PREFIX + index))
+              .map(request -> harness.sendRequest(0, request))
+              .toList();
+      callIds.forEach(harness::waitForCount);
+      harness.cluster.runForMs(100);
+    }
+  }
+
+  private SimulatedStateDisk getDisk() {
+    return harness.getHost(HOST).getStateDisk();
+  }
+}
