@@ -67,6 +67,7 @@ public final class Node implements EventHandler {
   private final QueryHandler queries;
   private final ActivityExchange activity;
   private final LongConsumer invalidMessageCounter;
+  private Consumer<Payload> submissionListener = _ -> {};
 
   public Node(HostContext context, ServiceResolver services, InitialStateSource initialStates) {
     this(context, services, initialStates, UnaryOperator.identity());
@@ -269,6 +270,11 @@ public final class Node implements EventHandler {
         activity.getReports());
   }
 
+  /** Sets the observer of the replicas' submissions, which gets them before they are buffered. */
+  public void setSubmissionListener(Consumer<Payload> listener) {
+    submissionListener = listener;
+  }
+
   public ActivityExchange getActivityExchange() {
     return activity;
   }
@@ -408,6 +414,7 @@ public final class Node implements EventHandler {
 
     @Override
     public void submitPayload(Payload payload) {
+      submissionListener.accept(payload);
       feed.submitPayload(payload);
     }
 

@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
  * <p>It runs on every host from the start of the process, so a host that becomes the validator
  * continues with the time that its predecessor had.
  *
- * <p>The first wall time is provisional. If the other domains' timestamps do not follow it, the
- * cluster had no such downtime, and the clock steps back to them.
+ * <p>Each wall time that it steps to at the start is provisional. If the other domains' timestamps
+ * do not follow it, the cluster had no such downtime, and the clock steps back to them.
  */
 public final class LogClock {
   /** The clock gains or loses at most 1 ms in this time. */
@@ -128,6 +128,10 @@ public final class LogClock {
     long nowMs = environment.getMonotonicTimeMs();
     boolean hasRecords = minimumMs > 0 || confirmedMs > 0;
     if (!synchronizedOnce && (!hasRecords || isPlausibleDowntime(wallTimeMs - minimumMs))) {
+      if (firstPlausibleWallTimeMs.isPresent() && wallTimeMs - getTimeMs() > COMMIT_DELAY_MS) {
+        // The validator may have kept the earlier wall time, so this one is provisional too.
+        proposalCount = 0;
+      }
       timeMs = wallTimeMs;
       firstPlausibleWallTimeMs =
           OptionalLong.of(Math.min(wallTimeMs, firstPlausibleWallTimeMs.orElse(wallTimeMs)));

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Connects the checkers to a simulated cluster. Each check runs inside the step that could break
@@ -95,7 +96,14 @@ public final class InvariantMonitor {
             hostServices,
             initialStates,
             application -> new ObservedApplication(context, application));
-    VoteChecker votes = new VoteChecker(host, histories);
+    VoteChecker votes =
+        createVoteChecker(host, replicaId -> VoteChecker.getExecutedHeight(node, replicaId));
+    node.setSubmissionListener(
+        payload -> {
+          if (isCorrectDomain(context.domain())) {
+            payload.getVotesList().forEach(votes::checkCastVote);
+          }
+        });
     voteCheckers.put(context.host(), votes);
     host.setEventListener(
         new Runnable() {
@@ -113,6 +121,11 @@ public final class InvariantMonitor {
           }
         });
     return node;
+  }
+
+  /** {@code executedHeights} maps the id of a replica on {@code host} to its executed height. */
+  public VoteChecker createVoteChecker(SimulatedHost host, LongUnaryOperator executedHeights) {
+    return new VoteChecker(host, histories, executedHeights);
   }
 
   /** Ends all expectations of {@code domain}. */
@@ -209,7 +222,7 @@ public final class InvariantMonitor {
 
   private void checkPayload(int sender, Payload payload) {
     VoteChecker votes = Objects.requireNonNull(voteCheckers.get(sender));
-    payload.getVotesList().forEach(votes::checkVote);
+    payload.getVotesList().forEach(votes::checkSentVote);
     payload.getCheckpointReportsList().forEach(report -> signatures.checkReport(sender, report));
     for (Join join : payload.getJoinsList()) {
       if (!Joins.isProgressReport(join)) {

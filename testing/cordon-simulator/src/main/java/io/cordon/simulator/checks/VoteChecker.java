@@ -15,31 +15,44 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** Checks the votes and joins that one process of a correct host submits. */
-final class VoteChecker {
+public final class VoteChecker {
   /** A replica has caught up once it has executed all that was ordered this long before. */
   private static final long MAX_LAG_ACTIVE_MS = 2_000;
 
   private final SimulatedHost host;
   private final ObjectHistories histories;
+  private final LongUnaryOperator executedHeights;
   private final Map<ByteString, ByteString> digestsByStoredValue = new HashMap<>();
   private final Set<Long> caughtUpReplicaIds = new HashSet<>();
   private long firstUpdateActiveTimeMs = -1;
 
-  VoteChecker(SimulatedHost host, ObjectHistories histories) {
+  VoteChecker(SimulatedHost host, ObjectHistories histories, LongUnaryOperator executedHeights) {
+    this.executedHeights = executedHeights;
     this.host = host;
     this.histories = histories;
   }
 
   /** Records the active time of a cluster state that the process has received. */
-  void observeActiveTime(long activeTimeMs) {
+  public void observeActiveTime(long activeTimeMs) {
     if (firstUpdateActiveTimeMs < 0) {
       firstUpdateActiveTimeMs = activeTimeMs;
     }
   }
 
-  void checkVote(Vote vote) {
+  /**
+   * Checks a replica's first vote at its cast. Its copy can be reopened before the vote is sent.
+   */
+  public void checkCastVote(Vote vote) {
+    long replicaId = vote.getReplicaId();
+    if (!Endorsements.isEndorserId(replicaId) && caughtUpReplicaIds.add(replicaId)) {
+      checkCaughtUp(replicaId);
+    }
+  }
+
+  public void checkSentVote(Vote vote) {
     long replicaId = vote.getReplicaId();
     boolean isStorageVote = Endorsements.isEndorserId(replicaId);
     Invariant.DURABLE_BEFORE_VOTE.checkCondition(
@@ -48,13 +61,12 @@ final class VoteChecker {
         "replica %d on host %d votes for a batch that a crash would lose",
         replicaId,
         host.getIndex());
-    if (!isStorageVote && caughtUpReplicaIds.add(replicaId)) {
-      checkCaughtUp(replicaId);
-    }
+    // A vote that bypassed the submission listener is checked now.
+    checkCastVote(vote);
   }
 
   void checkJoin(Join join) {
-    long executedHeight = getExecutedHeight(join.getReplicaId());
+    long executedHeight = executedHeights.applyAsLong(join.getReplicaId());
     Invariant.CAUGHT_UP_BEFORE_JOIN.checkCondition(
         join.getHeight() <= executedHeight,
         "replica %d on host %d asks to join at height %d, but has executed %d",
@@ -77,7 +89,7 @@ final class VoteChecker {
     long requiredHeight =
         histories.findHeightAt(
             ReplicaIds.getObject(replicaId), startActiveTimeMs - MAX_LAG_ACTIVE_MS);
-    long executedHeight = getExecutedHeight(replicaId);
+    long executedHeight = executedHeights.applyAsLong(replicaId);
     Invariant.CAUGHT_UP_BEFORE_VOTE.checkCondition(
         executedHeight >= requiredHeight,
         "replica %d on host %d votes at executed height %d, expected at least %d",
@@ -90,8 +102,8 @@ final class VoteChecker {
   /**
    * A vote or join can leave just after its replica has ended; it is then not checked by height.
    */
-  private long getExecutedHeight(long replicaId) {
-    return host.getHandler(Node.class).getStatus().getReplicasList().stream()
+  static long getExecutedHeight(Node node, long replicaId) {
+    return node.getStatus().getReplicasList().stream()
         .filter(status -> status.getReplicaId() == replicaId)
         .mapToLong(ReplicaStatus::getExecutedHeight)
         .findFirst()

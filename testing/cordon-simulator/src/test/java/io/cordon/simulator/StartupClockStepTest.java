@@ -1,0 +1,63 @@
+package io.cordon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.node.Node;
+import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.StateQuery;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All wall clocks step forward between a new cluster's first proposals and its first commit. */
+class StartupClockStepTest {
+  private final Simulation simulation =
+      FailureCaseTest.createSimulation(
+          TestCluster.newBuilder()
+              .setDomains(4, 3)
+              .setParameters(FailureCaseTest.PARAMETERS)
+              .build());
+
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 4_320_000})
+  void followersAdoptTheValidatorsTime(long stepMs) {
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              List<SimulatedHost> hosts = simulation.cluster.getHosts();
+              hosts.forEach(host -> host.setClockSkewMs(-stepMs));
+              simulation.cluster.startAll(simulation::createHandler);
+              assertThat(
+                      simulation.cluster.runUntil(
+                          () -> listStatuses().stream().allMatch(status -> status.getRound() >= 1),
+                          10_000))
+                  .isTrue();
+              assertThat(listStatuses()).allMatch(status -> status.getCommitIndex() == 0);
+              hosts.forEach(host -> host.setClockSkewMs(0));
+              simulation.runForMs(5_000);
+
+              for (SimulatedHost host : hosts) {
+                ClientMessage.Builder query =
+                    ClientMessage.newBuilder().setStateQuery(StateQuery.getDefaultInstance());
+                ManagerMessage reply =
+                    HostMaintenanceTest.callHost(simulation, host.getIndex(), query);
+                assertThat(reply.hasState()).isTrue();
+                assertThat(reply.getState().getAgeMs())
+                    .as("state age on host %d", host.getIndex())
+                    .isLessThan(3_000);
+              }
+            });
+
+    assertThat(result.failure()).isNull();
+  }
+
+  private List<HostStatus> listStatuses() {
+    return simulation.cluster.getHosts().stream()
+        .map(host -> host.getHandler(Node.class).getStatus())
+        .toList();
+  }
+}
