@@ -36,7 +36,7 @@ Heights of 0.4.0 replay in a process without this patch.
 | Refuse named zones | It would break services that follow the manual |
 | Record the JDK's build in the service version | Every security update would need an operator change, and an outage while builds are mixed |
 
-**Test.** `ServiceHostIndependenceTest` compares 21 expressions between optimized code and an interpreting host with another charset, zone and locale, at a later time.
+**Test.** `ServiceHostIndependenceTest` compares 24 expressions between optimized code and an interpreting host with another charset, zone and locale, at a later time.
 With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin 25.0.3 against 25.0.1 of conda-forge.
 
 **Cost.** A manager's first service process starts later, because a further JVM scans the JDK. Zone rules follow Cordon's containment version, and not the JDK.

@@ -15,6 +15,7 @@ import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
 import io.cordon.execution.RuleSet;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
@@ -257,6 +258,32 @@ class ServiceCacheEvidenceTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "Nothing recorded a cache that an earlier release filled before the copy's snapshot",
+      messagePattern = "(?s)count of the replay.*2L.*1L")
+  void aReplayFindsASignedResultThatCameFromACache() throws IOException {
+    containmentVersion = 2;
+    ruleSet = RuleSet.RELEASE_0_4;
+    installJar(
+        """
+        static final java.util.Map<String, Integer> MAP = new java.util.WeakHashMap<>();
+        static long computeStep(byte[] name) { return MAP.computeIfAbsent("key", _ -> name.length); }
+        """);
+    ServiceCatalog signer = new ServiceCatalog(directory);
+    executeBatch(signer, createInput("aa"));
+    ExecutionInput input = createInput("b");
+    ResultHeader signed = executeBatch(signer, input).header();
+    Service service =
+        new ServiceCatalog(directory)
+            .findService(version, input.entry(), input.batch())
+            .orElseThrow();
+    Step step = new Step(input, service, executor, header -> !header.equals(signed));
+    assertThat(listCounts(step.executeBatch(ObjectState.EMPTY)).getFirst())
+        .as("count of the replay")
+        .isEqualTo(2L);
+  }
+
+  @Test
   void aReplayMayAllocateMoreThanANewRequest() throws IOException {
     containmentVersion = 1;
     ruleSet = RuleSet.RELEASE_0_3;
@@ -276,9 +303,16 @@ class ServiceCacheEvidenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 3000000, 6", "3, 3000000, 2", "3, 9000000, 1", "3, 60000, 6"})
-  void theStepsOfOneClientInABatchAreLimited(int newVersion, int iterationCount, int expectedCount)
-      throws IOException {
+  @CsvSource({
+    "2, RELEASE_0_4, 3000000, 6",
+    "2, CURRENT, 3000000, 2",
+    "3, CURRENT, 3000000, 2",
+    "3, CURRENT, 9000000, 1",
+    "3, CURRENT, 60000, 6"
+  })
+  void theStepsOfOneClientInABatchAreLimited(
+      int newVersion, RuleSet rules, int iterationCount, int expectedCount) throws IOException {
+    ruleSet = rules;
     containmentVersion = newVersion;
     installJar(
         "static long computeStep(byte[] name) { for (int i = Integer.parseInt(new String(name)); i > 0; i--) {} return 1; }");

@@ -47,6 +47,9 @@ class ServiceHostIndependenceTest {
       prime      | { long count = 0; for (int i = 0; i < 40; i++) count = 2 * count + (java.math.BigInteger.valueOf(1_891).isProbablePrime(1) ? 1 : 0); return count; }
       finalizer  | { new Object() { protected void finalize() { finalizedCount++; } }; System.gc(); System.runFinalization(); return finalizedCount; }
       signature  | { var signer = java.security.Signature.getInstance("SHA256withRSA"); signer.initSign(createKey()); return Arrays.hashCode(signer.sign()); }
+      skipList   | { int[] count = {0}; var set = new java.util.concurrent.ConcurrentSkipListSet<Integer>((a, b) -> { count[0]++; return a - b; }); for (int i = 0; i < 500; i++) set.add(i); return count[0]; }
+      xml        | javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new ByteArrayInputStream("<a>b</a>".getBytes())).getDocumentElement().getTextContent()
+      givenIv    | { var cipher = javax.crypto.Cipher.getInstance("AES/GCM/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[32], "AES"), new javax.crypto.spec.GCMParameterSpec(128, new byte[12])); return Arrays.hashCode(cipher.doFinal()); }
       cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
       deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
       segment    | java.lang.foreign.MemorySegment.ofArray(new double[1]).byteSize()

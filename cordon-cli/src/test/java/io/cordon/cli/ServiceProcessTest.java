@@ -5,11 +5,13 @@ import static io.cordon.cli.ServiceProcessProbe.readResult;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED;
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_EXECUTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.api.Service;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.serviceprocess.DisposableProcess;
 import java.io.IOException;
@@ -185,6 +187,18 @@ class ServiceProcessTest {
             """);
     assertThatThrownBy(() -> executeRequest(service, "large")).isInstanceOf(OutOfMemoryError.class);
     assertThat(readResult(service, "a")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A request that needs more than the heap stops its object, and gets no rejection",
+      messagePattern = "(?s)failure of the host.*OutOfMemoryError")
+  void aRequestThatExhaustsTheHeapIsRejected() throws IOException {
+    Service service =
+        loadService("new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);");
+    assertThatCode(() -> executeRequest(service, "a"))
+        .as("failure of the host")
+        .doesNotThrowAnyException();
   }
 
   @Test

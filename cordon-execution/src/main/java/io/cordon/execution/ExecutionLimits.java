@@ -13,8 +13,9 @@ public final class ExecutionLimits {
   public static final int MAX_BATCH_UNITS = 10 << 20;
 
   /**
-   * From containment version 3, a jar's steps count toward its batch in whole blocks. So small
-   * requests are free, and a few steps more or less rarely decide another request's result.
+   * From containment version 2 and protocol version 5, a jar's steps count toward its batch in
+   * whole blocks. So small requests are free, and a few steps more or less rarely decide another
+   * request's result.
    */
   public static final int STEP_BLOCK_SIZE = 1 << 16;
 

@@ -30,6 +30,7 @@ public final class MeteredService {
   }
 
   private final int containmentVersion;
+  private final boolean chargesStepsToBatch;
   private final InstanceProvider instances;
 
   /**
@@ -48,6 +49,7 @@ public final class MeteredService {
               .formatted(containmentVersion, JDK_FEATURE_RELEASE, Runtime.version().feature()));
     }
     this.containmentVersion = containmentVersion;
+    chargesStepsToBatch = containmentVersion > 1 && ruleSet == RuleSet.CURRENT;
     ClassInstrumenter instrumenter = new ClassInstrumenter(entries, containmentVersion, ruleSet);
     Map<ByteBuffer, byte[]> instrumentedClasses = new ConcurrentHashMap<>();
     UnaryOperator<byte[]> transformer =
@@ -96,7 +98,7 @@ public final class MeteredService {
           try {
             return service.execute(context, payload.clone()).clone();
           } finally {
-            stepListener.accept(CallMeter.getUsedSteps());
+            stepListener.accept(chargesStepsToBatch ? CallMeter.getUsedSteps() : 0);
           }
         };
     if (containmentVersion == 0) {

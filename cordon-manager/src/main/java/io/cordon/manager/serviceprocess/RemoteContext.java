@@ -128,8 +128,7 @@ final class RemoteContext implements ServiceContext {
   }
 
   void recordSteps(long stepCount) {
-    stepBlockCount =
-        containmentVersion > 2 ? (int) (stepCount / ExecutionLimits.STEP_BLOCK_SIZE) : 0;
+    stepBlockCount = (int) (stepCount / ExecutionLimits.STEP_BLOCK_SIZE);
   }
 
   /** Closes the connection if an operation has not completed, so that no outcome is sent. */
