@@ -258,14 +258,13 @@ public final class ClusterStateMachine {
   }
 
   /**
-   * Returns whether {@code domain} has a member, a candidate or a former member of {@code object}.
+   * Returns whether {@code domain} has a member, a candidate or a former holder of {@code object}.
    */
   public boolean hasReplicaIn(int object, int domain) {
     GroupState group = state.groups.get(object);
     return group.findMemberInDomain(domain) != null
         || group.findCandidateInDomain(domain) != null
-        || group.formerMembers.stream()
-            .anyMatch(former -> former.getMember().getDomain() == domain);
+        || group.streamFormerHolders().anyMatch(former -> former.getDomain() == domain);
   }
 
   StaleItems getStaleItems() {

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class StatusReport {
   private final GlobalState globalState;
   private final Map<Integer, HostStatus> statuses;
   private final Map<Integer, Integer> replicaCountsByHost = new HashMap<>();
+  private final Map<Integer, Integer> learnerCountsByHost = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
 
   StatusReport(
@@ -58,6 +60,13 @@ final class StatusReport {
       for (Member member : state.getView(object).getMembersList()) {
         replicaCountsByHost.merge(member.getHost(), 1, Integer::sum);
       }
+      ObjectLearners learners = Views.getLearners(globalState, object);
+      Stream.of(
+              learners.getCompleteHostsList(),
+              learners.getIncompleteHostsList(),
+              learners.getSuccessorHostsList())
+          .flatMap(List::stream)
+          .forEach(host -> learnerCountsByHost.merge(host, 1, Integer::sum));
     }
   }
 
@@ -199,6 +208,7 @@ final class StatusReport {
               .put("port", host.getPort())
               .put("state", getHostState(index))
               .put("replica_count", countReplicas(index))
+              .put("copy_count", countReplicas(index) + learnerCountsByHost.getOrDefault(index, 0))
               .put("capacity", host.getCapacity())
               .put("reachable", status != null);
       if (status != null) {

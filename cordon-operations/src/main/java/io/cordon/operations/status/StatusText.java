@@ -76,7 +76,7 @@ final class StatusText {
   }
 
   private static List<String> formatHosts(JsonNode hosts) {
-    TextTable table = new TextTable("HOST", "STATE", "REPLICAS", "CAPACITY", "REPORTS");
+    TextTable table = new TextTable("HOST", "STATE", "REPLICAS", "COPIES", "CAPACITY", "REPORTS");
     int omittedCount = 0;
     for (JsonNode host : hosts) {
       String reason = host.at("/reported/not_ready_reason").asText();
@@ -91,6 +91,7 @@ final class StatusText {
           host.path("name"),
           host.path("state"),
           host.path("replica_count"),
+          host.path("copy_count"),
           host.path("capacity"),
           !queried ? "" : report.isEmpty() ? "ready" : report);
     }

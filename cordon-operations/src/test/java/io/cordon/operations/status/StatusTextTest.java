@@ -41,7 +41,7 @@ class StatusTextTest {
         .put("view", 0)
         .put("height", 0)
         .put("quorum", 1)
-        .put("replica_count", 1)
+        .put("target_replica_count", 1)
         .put("copy_count", 3)
         .put("complete_copy_count", completeCopyCount)
         .put("copies_complete", completeCopyCount == 3);
