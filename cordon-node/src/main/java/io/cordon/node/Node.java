@@ -111,7 +111,8 @@ public final class Node implements EventHandler {
             context,
             clusterState,
             standby::countMissingRecords,
-            evidenceRepair::countIncompleteExclusions);
+            evidenceRepair::countIncompleteExclusions,
+            replicas::findChangeHistoryReason);
     // A draining host gets no replica, so the end of a drain must not wait for a rebuild.
     drain =
         new DrainController(context, clusterState, standby, this::isServing, feed::submitPayload);

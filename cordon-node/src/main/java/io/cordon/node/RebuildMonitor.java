@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Keeps a host from being ready after its start until the copies that it may have lost are
@@ -37,13 +38,16 @@ final class RebuildMonitor {
   private final LongSupplier incompleteExclusionCount;
   private final Map<Integer, Long> waitEndsMsByObject = new HashMap<>();
   private long certificateDueMs;
+  private final Supplier<String> changeHistoryReason;
   private boolean rebuilding = true;
 
   RebuildMonitor(
       HostContext context,
       LocalClusterState clusterState,
       LongSupplier missingRecordCount,
-      LongSupplier incompleteExclusionCount) {
+      LongSupplier incompleteExclusionCount,
+      Supplier<String> changeHistoryReason) {
+    this.changeHistoryReason = changeHistoryReason;
     this.incompleteExclusionCount = incompleteExclusionCount;
     this.missingRecordCount = missingRecordCount;
     this.context = context;
@@ -91,9 +95,10 @@ final class RebuildMonitor {
       return "the standby lacks %d records of the management history".formatted(recordCount);
     }
     long exclusionCount = rebuilding ? incompleteExclusionCount.getAsLong() : 0;
-    return exclusionCount == 0
-        ? ""
-        : "the host lacks the evidence of %d exclusions".formatted(exclusionCount);
+    if (exclusionCount > 0) {
+      return "the host lacks the evidence of %d exclusions".formatted(exclusionCount);
+    }
+    return rebuilding ? changeHistoryReason.get() : "";
   }
 
   /** A learner fills a vacancy at once, so a full view does not show that a copy is replaced. */

@@ -75,6 +75,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final HistoryFetcher fetcher;
   final Responder responder;
   final ProbeRequester requester;
+  final ChangeHistory changes;
   final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
   final ClientResultSizes clientResults = new ClientResultSizes();
@@ -91,7 +92,6 @@ final class Replica implements ExecutionPipeline.Listener {
   private final ExecutionProver prover;
   private final CheckpointDispute checkpointDispute;
   private final Compactor compactor;
-  private final ChangeHistory changes;
   private int tickCount;
 
   /** Opens the copy from its snapshot, or from its origin if it has none. */
@@ -243,7 +243,7 @@ final class Replica implements ExecutionPipeline.Listener {
     if (tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
       compactor.compactCopy(
-          execution.getReleasedHeight(), changes.getMaxSnapshotHeight(role.getObject()));
+          execution.getReleasedHeight(), changes.getDurableHeight(role.getObject()));
     }
   }
 
@@ -263,7 +263,7 @@ final class Replica implements ExecutionPipeline.Listener {
         batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch batch
             ? batch.sizeBytes
             : 0);
-    changes.recordExecuted(executed);
+    changes.recordBlock(executed.changeBlock());
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry);
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
@@ -369,7 +369,7 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   ReplicaStatus getStatus() {
-    return ReplicaStatus.newBuilder()
+    return ChangeSources.getStatus(this).toBuilder()
         .setObject(role.getObject())
         .setReplicaId(role.getReplicaId())
         .setPhase(getPhase().getLabel())
@@ -477,7 +477,6 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.resetStall();
     checkpoints.addBaseState(store.getBase().getHeight(), state);
     store.versions.addBaseState(store.getBase().getHeight(), state);
-    changes.addBaseState(role.getObject(), state);
     execution.startExecution(state);
     handleProgress();
   }

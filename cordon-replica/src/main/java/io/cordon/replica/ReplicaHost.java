@@ -314,17 +314,14 @@ public final class ReplicaHost {
         || transferServer.exportBackupChunk(client, chunk, callback);
   }
 
-  /**
-   * See {@link ChangeHistory#serveClient}. A copy that is behind does not claim to lack a block.
-   */
+  /** See {@link ChangeHistory#serveClient}. */
   public void readChanges(int client, ChangePath path, Consumer<Optional<ChangeBlocks>> callback) {
-    boolean behind =
-        replicas.findHolder(path.getObject()) instanceof Replica copy
-            && !copy.execution.isCaughtUp();
-    replicas.changes.serveClient(
-        client,
-        path,
-        reply -> callback.accept(reply.filter(blocks -> !behind || blocks.getBlocksCount() > 0)));
+    replicas.changes.serveClient(client, path, callback);
+  }
+
+  /** See {@link ChangeHistory#findRebuildReason}. */
+  public String findChangeHistoryReason() {
+    return replicas.changes.findRebuildReason(replicas.isDiskLost());
   }
 
   public StateOffers listStateOffers(int object) {

@@ -64,7 +64,7 @@ final class ReplicaSet {
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
-    changes = new ChangeHistory(context);
+    changes = ChangeSources.createHistory(context, this);
     stores = new ReplicaStores(context.environment, context.batchCache, context.metrics.snapshots);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     memory = new MemoryPolicy(context);
@@ -75,6 +75,10 @@ final class ReplicaSet {
     stores.recoverStores().forEach(this::openCopy);
     listCopies().forEach(this::loadState);
     replayOrder.addCopies(listCopies());
+  }
+
+  boolean isDiskLost() {
+    return stores.isLost();
   }
 
   List<Replica> getCopies(int object) {
@@ -160,8 +164,10 @@ final class ReplicaSet {
     List<Replica> copies = listCopies();
     memory.handleTick(copies, stores.getDiskPressure());
     List<Replica> waitingCopies = replayOrder.selectWaitingCopies(copies);
-    copies.forEach(
-        copy -> copy.execution.setPaused(memory.awaitsWrite(copy) || waitingCopies.contains(copy)));
+    for (Replica copy : copies) {
+      copy.execution.setPaused(
+          changes.isFull() || memory.awaitsWrite(copy) || waitingCopies.contains(copy));
+    }
     if (context.getNowMs() >= nextResignationMs) {
       submitResignations();
     }

@@ -119,13 +119,15 @@ final class RetirementPolicy {
    * The rule for every deletion: returns whether other hosts hold every certified write of the
    * copy. That is known only if a checkpoint that was ordered after its retirement has settled, the
    * group still has a quorum, and the copy disputes no checkpoint. A host that was convicted can be
-   * applying old commits, until it sees its release from purgatory.
+   * applying old commits, until it sees its release from purgatory. A copy also stays while only
+   * its replay could restore a block of changes.
    */
   static boolean isDeletable(Replica copy) {
     ReplicaRole role = copy.role;
     return isEmpty(copy)
         || (role.hasGroup()
             && role.isSuccessor(Views.getSettledCheckpoint(role.getGroup()))
+            && copy.changes.getDurableHeight(role.getObject()) >= role.getGroup().getSettledHeight()
             && !copy.isFormerHolder()
             && !mayBeOnlySource(copy)
             && !copy.isHostInPurgatory()

@@ -7,6 +7,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.cluster.operator.RetiredKeys;
+import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 public record ChangeChecks(boolean force) {
   private static final long HOST_TIMEOUT_MS = 10_000;
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HISTORY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   void checkChanges(
@@ -59,7 +62,51 @@ public record ChangeChecks(boolean force) {
 
     for (OperatorChange change : changes) {
       checkChange(cluster, history, statuses, change);
+      if (waitForChangeHistory(
+          client, createContext(cluster, history, statuses), change, statuses, progress)) {
+        checkChange(
+            cluster,
+            client.fetchHistory(CHECKPOINT_TIMEOUT.toMillis()),
+            client.queryHosts(HOST_TIMEOUT_MS),
+            change);
+      }
     }
+  }
+
+  /** A removed host serves no block. Returns whether this has waited. */
+  private static boolean waitForChangeHistory(
+      CordonClient client,
+      ChangeContext context,
+      OperatorChange change,
+      Map<Integer, HostStatus> statuses,
+      Consumer<String> progress)
+      throws IOException {
+    Roster current = context.roster();
+    Roster planned;
+    try {
+      planned = context.planRoster(change);
+    } catch (InvalidMessageException e) {
+      throw createRejection(e);
+    }
+    IntPredicate isRemoved = host -> current.isActiveHost(host) && !planned.isActiveHost(host);
+    ChangeHistoryCheck check =
+        new ChangeHistoryCheck(object -> !change.getAllowLossOfObjectsList().contains(object));
+    List<String> blockers = check.listBlockers(current, statuses, isRemoved);
+    if (blockers.isEmpty() || IntStream.range(0, current.getHostCount()).noneMatch(isRemoved)) {
+      return false;
+    }
+    progress.accept(
+        "Waiting up to %d s: %s".formatted(HISTORY_TIMEOUT.toSeconds(), blockers.getFirst()));
+    for (long startNs = System.nanoTime(); !blockers.isEmpty(); ) {
+      if (System.nanoTime() - startNs >= HISTORY_TIMEOUT.toNanos()) {
+        throw new IOException(
+            blockers.getFirst()
+                + "; a removed host may have the only copy of some blocks, so try again later, or accept their loss with change prepare --allow-loss");
+      }
+      sleepPollInterval();
+      blockers = check.listBlockers(current, client.queryHosts(HOST_TIMEOUT_MS), isRemoved);
+    }
+    return true;
   }
 
   private static boolean requiresCheckpoint(ChangeContext context, List<OperatorChange> changes)
@@ -81,7 +128,7 @@ public record ChangeChecks(boolean force) {
       Thread.sleep(POLL_INTERVAL);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for a checkpoint");
+      throw new InterruptedIOException("interrupted while waiting for the cluster");
     }
   }
 

@@ -4,14 +4,17 @@ import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.state.MissingCopies;
 import io.cordon.gateway.Json;
+import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.operations.Report;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Signer;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -70,9 +73,10 @@ public record HostDrainer(
     client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
     List<String> previous = List.of();
     while (true) {
-      Blockers current = fetchBlockers(hosts, stoppingHosts, startTimeMs);
+      Blockers current = fetchBlockers(history, hosts, stoppingHosts, startTimeMs);
       List<String> blockers = current.reasons();
       if (blockers.isEmpty() || current.isPermanent() || System.nanoTime() - endNs >= 0) {
         return blockers;
@@ -91,7 +95,11 @@ public record HostDrainer(
     }
   }
 
-  private Blockers fetchBlockers(List<Integer> hosts, List<Integer> stoppingHosts, long startTimeMs)
+  private Blockers fetchBlockers(
+      ChangeHistoryCheck history,
+      List<Integer> hosts,
+      List<Integer> stoppingHosts,
+      long startTimeMs)
       throws IOException {
     VerifiedState state = client.fetchStatus(QUERY_TIMEOUT_MS);
     if (!state.isRecent(client.getCluster().getParameters(), client.getLogTimeMs())) {
@@ -107,18 +115,23 @@ public record HostDrainer(
           : new Blockers("the log still lists the drain");
     }
     List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
-    DrainCheck check =
-        new DrainCheck(
-            state.getRoster(), state.getGlobalState(), views, client.queryHosts(QUERY_TIMEOUT_MS));
+    Map<Integer, HostStatus> statuses = client.queryHosts(QUERY_TIMEOUT_MS);
+    DrainCheck check = new DrainCheck(state.getRoster(), state.getGlobalState(), views, statuses);
     List<String> permanent = check.listPermanentBlockers(stoppingHosts);
     MissingCopies copies =
         new MissingCopies(
             client.getCluster().getParameters(), state.getRoster(), state.getGlobalState(), views);
+    List<Integer> drainingHosts = state.getGlobalState().getDrainingHostsList();
+    List<String> historyBlockers =
+        history.listBlockers(
+            state.getRoster(),
+            statuses,
+            host -> stoppingHosts.contains(host) || drainingHosts.contains(host));
     return permanent.isEmpty()
         ? new Blockers(
             Stream.concat(
                     hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct(),
-                    copies.listBlockers().stream())
+                    Stream.concat(copies.listBlockers().stream(), historyBlockers.stream()))
                 .toList(),
             /* isPermanent= */ false)
         : new Blockers(permanent, /* isPermanent= */ true);

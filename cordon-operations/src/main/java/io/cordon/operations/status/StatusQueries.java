@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
+import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.operations.Report;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.HostStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -54,10 +56,11 @@ public record StatusQueries(CordonClient client) {
   public Report waitUntilHealthy(List<String> ignoredHosts, long timeoutMs)
       throws InterruptedException {
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    List<String> problems = fetchProblems(ignoredHosts, timeoutMs);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
+    List<String> problems = fetchProblems(history, ignoredHosts, timeoutMs);
     while (!problems.isEmpty() && System.nanoTime() - endNs < 0) {
       Thread.sleep(POLL_INTERVAL_MS);
-      problems = fetchProblems(ignoredHosts, timeoutMs);
+      problems = fetchProblems(history, ignoredHosts, timeoutMs);
     }
     return new Report(
         Json.createObject()
@@ -67,16 +70,24 @@ public record StatusQueries(CordonClient client) {
         problems.isEmpty());
   }
 
-  private List<String> fetchProblems(List<String> ignoredHosts, long timeoutMs) {
+  private List<String> fetchProblems(
+      ChangeHistoryCheck history, List<String> ignoredHosts, long timeoutMs) {
     try {
       long queryTimeoutMs = Math.min(timeoutMs, QUERY_TIMEOUT_MS);
       client.getWarmup().connectToAllHosts();
       VerifiedState state = client.fetchStatus(queryTimeoutMs);
       long nowMs = client.getLogTimeMs();
+      Map<Integer, HostStatus> statuses = client.queryHosts(queryTimeoutMs);
       ObjectNode report =
-          new StatusReport(client.getCluster(), state, client.queryHosts(queryTimeoutMs))
+          new StatusReport(client.getCluster(), state, statuses)
               .buildReport("", nowMs, /* selectedObject= */ null);
-      return new HealthCheck(report, ignoredHosts).listProblems();
+      List<String> problems = new ArrayList<>(new HealthCheck(report, ignoredHosts).listProblems());
+      List<Integer> ignored =
+          ignoredHosts.stream()
+              .flatMap(name -> state.getRoster().findHost(name).stream().boxed())
+              .toList();
+      problems.addAll(history.listBlockers(state.getRoster(), statuses, ignored::contains));
+      return problems;
     } catch (IOException e) {
       return List.of(String.valueOf(e.getMessage()));
     }

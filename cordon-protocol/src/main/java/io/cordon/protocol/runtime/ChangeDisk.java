@@ -10,6 +10,6 @@ public interface ChangeDisk {
   /** Returns for how much log time a change is kept. It is constant. */
   long getRetentionMs();
 
-  /** Returns the size limit of the files, which now take {@code usedBytes}. It blocks. */
-  long getCapacityBytes(long usedBytes) throws IOException;
+  /** Returns the size limit of the files. It blocks. */
+  long getCapacityBytes() throws IOException;
 }

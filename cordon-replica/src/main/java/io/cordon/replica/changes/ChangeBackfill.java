@@ -1,234 +1,326 @@
 package io.cordon.replica.changes;
 
-import com.google.protobuf.ByteString;
+import io.cordon.execution.ChangeHeads;
+import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.EncodedBlock;
-import io.cordon.protocol.Roster;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeBlock;
-import io.cordon.protocol.proto.ChangeBlocks;
-import io.cordon.protocol.proto.ChangePath;
-import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.replica.changes.ChainWalk.Position;
+import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
-import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.cordon.replica.store.DiskQueue;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies the retained blocks that this host has not executed from other hosts. Otherwise moves and
- * lost disks would erode the history. It walks each chain backwards from a block whose digest the
- * host knows, so it trusts no peer, and it runs one step at a time.
+ * Keeps the retained chain of each of the host's copies complete. Otherwise moves, lost disks and
+ * damage would erode the history. It walks a chain backwards from the head in the copy's state, so
+ * it trusts no peer, and copies the blocks that the host lacks.
  */
 final class ChangeBackfill {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeBackfill.class);
+
   /** A new copy catches up first. */
   private static final long START_DELAY_MS = 2_000;
 
   private static final long STEP_INTERVAL_MS = 20;
+  private static final long SATURATED_REQUEST_INTERVAL_MS = 500;
   private static final long SLOW_REPLY_MS = 250;
-  private static final long REPLY_TIMEOUT_MS = 2_000;
-  private static final long MAX_RETRY_DELAY_MS = 600_000;
+  private static final long RETRY_DELAY_MS = 2_000;
+  private static final long GAP_RETRY_DELAY_MS = 10_000;
+  private static final long MAX_GAP_SEARCH_MS = 3_600_000;
+  private static final long PASS_INTERVAL_MS = 600_000;
+  private static final long AUDIT_READ_INTERVAL_MS = 1_000;
+  private static final int MAX_OPEN_READS = 16;
 
-  /** Holders that are only busy answer before the delay has grown to this. */
-  private static final long WITNESS_RETRY_DELAY_MS = 16_000;
+  /** A start cannot wait for a read of the whole history, so only an audit exceeds this. */
+  private static final int MAX_EXACT_READS = 16;
 
   private static final double MAX_SATURATION = 0.5;
 
-  /** The unchecked part of one chain. */
-  private static final class Walk {
-    final Set<Integer> failedHosts = new HashSet<>();
-    ChangePath path;
-
-    /** The log time of the first block of the path. */
-    long timeMs;
-
-    long dueMs;
-    long retryDelayMs = START_DELAY_MS;
-
-    /** Only endorsers may have a block that no holder supplies. */
-    boolean asksWitnesses;
-
-    Walk(ChangePath path, long timeMs, long dueMs) {
-      this.timeMs = timeMs;
-      this.path = path;
-      this.dueMs = dueMs;
-    }
-  }
-
-  private record PendingRequest(Walk walk, int host, ChangePath path, long sentMs) {}
-
   private final ReplicaContext context;
   private final ChangeStore store;
-  private final Deque<Walk> walks = new ArrayDeque<>();
+  private final DiskQueue headReads;
+
+  /** The walk that had the last turn comes last. */
+  private final SequencedMap<Integer, ChainWalk> walksByObject = new LinkedHashMap<>();
+
   private final Map<Integer, Long> lastFailuresMsByHost = new HashMap<>();
-  private @Nullable PendingRequest pending;
-  private boolean running;
+  private int openReadCount;
+  private long nextAuditReadMs = Long.MIN_VALUE;
+  private long nextRequestMs = Long.MIN_VALUE;
+  private boolean stepScheduled;
 
   ChangeBackfill(ReplicaContext context, ChangeStore store) {
     this.context = context;
     this.store = store;
-    context
-        .environment
-        .getMetrics()
-        .registerGauge(
-            "change_incomplete_objects",
-            "Objects whose earlier changes are still being checked or copied",
-            walks::size);
+    headReads = new DiskQueue(context.environment);
   }
 
-  /** Checks the block with {@code sequence} and {@code digest}, and all retained ones before it. */
-  void startWalk(int object, long sequence, ByteString digest, long timeMs) {
-    walks.removeIf(walk -> walk.path.getObject() == object);
-    walks.addLast(
-        new Walk(
-            ChangePath.newBuilder()
-                .setObject(object)
-                .setSequence(sequence)
-                .setDigest(digest)
-                .build(),
-            timeMs,
-            context.getNowMs() + START_DELAY_MS));
-    if (!running) {
-      scheduleStep(START_DELAY_MS);
+  /** Gives each of the host's present copies a walk, and continues the walks. */
+  void handleTick(Map<Integer, ExecutionPipeline> copiesByObject) {
+    walksByObject
+        .values()
+        .removeIf(walk -> !walk.execution.equals(copiesByObject.get(walk.object)));
+    copiesByObject.forEach(
+        (object, execution) ->
+            walksByObject.computeIfAbsent(
+                object, _ -> new ChainWalk(object, execution, context.getNowMs())));
+    runStep();
+  }
+
+  /** Returns the fields of the copy's status that describe its history. */
+  ReplicaStatus getStatus(int object, ExecutionPipeline execution) {
+    ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setObject(object);
+    long missingMs = context.environment.getChangeDisk().getRetentionMs();
+    if (walksByObject.get(object) instanceof ChainWalk walk && walk.execution.equals(execution)) {
+      if (walk.checked && !store.hasUnwrittenCopy(object) && !store.hasFailedWrite()) {
+        return status
+            .setChangeHistory(
+                walk.gap == null
+                    ? ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE
+                    : ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
+            .build();
+      } else if (walk.checked) {
+        missingMs = 0;
+      } else if (walk.position instanceof Position position) {
+        missingMs = Math.max(0, position.timeMs() - store.getExpiryTimeMs());
+      }
     }
+    return status
+        .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)
+        .setMissingChangeMs(missingMs)
+        .build();
   }
 
   void acceptReply(int host, ChangeReply reply) {
-    if (pending instanceof PendingRequest request
-        && request.host == host
-        && request.path.equals(reply.getPath())) {
-      finishRequest(request, reply.getBlocks());
+    if (!(walksByObject.get(reply.getPath().getObject()) instanceof ChainWalk walk
+        && walk.search instanceof BlockSearch search
+        && search.expectsReply(host)
+        && search.path.equals(reply.getPath()))) {
+      return;
     }
+    List<ChangeBlock> blocks = ChangeChains.verifyBlocks(search.path, reply.getBlocks());
+    long nowMs = context.getNowMs();
+    if (!ChangeChains.isCompleteReply(search.path, blocks)
+        || nowMs - search.getWaveTimeMs() > SLOW_REPLY_MS) {
+      lastFailuresMsByHost.put(host, nowMs);
+    }
+    search.recordAnswer(host, reply.getLacksBlock());
+    if (!blocks.isEmpty()) {
+      blocks
+          .reversed()
+          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+      walk.sourceHosts.add(host);
+      walk.checked = false;
+      walk.readCount = 0;
+      continueBefore(walk, blocks.getLast());
+      tryStartRead(walk);
+    }
+    if (!isSaturated() && (!blocks.isEmpty() || search.listSilentHosts().isEmpty())) {
+      nextRequestMs = Math.min(nextRequestMs, nowMs + STEP_INTERVAL_MS);
+    }
+    scheduleStep();
   }
 
-  /** Copying yields to requests, on both hosts. */
+  /** Copying slows down for requests, on both hosts. It never stops, because operators wait. */
   boolean isSaturated() {
     return context.load.getSaturation() > MAX_SATURATION;
   }
 
-  private void scheduleStep(long delayMs) {
-    running = !walks.isEmpty();
-    if (running) {
-      context.environment.schedule(delayMs, this::runStep);
+  private void scheduleStep() {
+    if (!stepScheduled) {
+      stepScheduled = true;
+      context.environment.schedule(
+          STEP_INTERVAL_MS,
+          () -> {
+            stepScheduled = false;
+            runStep();
+          });
     }
   }
 
   private void runStep() {
-    Walk walk =
-        walks.stream().filter(other -> other.dueMs <= context.getNowMs()).findFirst().orElse(null);
-    if (walk == null
-        || !context.clusterState.isInitialized()
+    if (!context.clusterState.isInitialized()) {
+      return;
+    }
+    for (ChainWalk walk : List.copyOf(walksByObject.values())) {
+      if (walk.search instanceof BlockSearch search && search.isInRound()
+          ? tryContinueRound(walk, search)
+          : tryStartRead(walk)) {
+        walksByObject.putLast(walk.object, walk);
+      }
+    }
+  }
+
+  private boolean tryStartRead(ChainWalk walk) {
+    long nowMs = context.getNowMs();
+    boolean isAudit = walk.checked && walk.search == null;
+    if (walk.reading
+        || nowMs < walk.nextReadMs
+        || openReadCount >= MAX_OPEN_READS
+        || (isAudit && (nowMs < nextAuditReadMs || isSaturated()))
+        || !(walk.execution.findState() instanceof ObjectState state)) {
+      return false;
+    }
+    nextAuditReadMs = isAudit ? nowMs + AUDIT_READ_INTERVAL_MS : nextAuditReadMs;
+    walk.reading = true;
+    openReadCount++;
+    if (walk.position instanceof Position position) {
+      readBlocks(walk, position);
+    } else {
+      readHead(walk, state);
+    }
+    return true;
+  }
+
+  private void readHead(ChainWalk walk, ObjectState state) {
+    headReads.addTask(
+        () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
+        head -> {
+          finishRead(walk);
+          moveTo(walk, new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0)));
+        },
+        _ -> {
+          finishRead(walk);
+          walk.nextReadMs = context.getNowMs() + RETRY_DELAY_MS;
+        });
+  }
+
+  private void readBlocks(ChainWalk walk, Position position) {
+    store.checkChain(
+        walk.createPath(position, /* afterSequence= */ 0, store.getExpiryTimeMs()),
+        /* skipsSpan= */ !walk.checked && ++walk.readCount > MAX_EXACT_READS,
+        block -> {
+          finishRead(walk);
+          // A late reply can have moved the walk.
+          if (position.equals(walk.position)) {
+            block.ifPresentOrElse(
+                first -> continueBefore(walk, first),
+                () -> startRound(walk, position, /* lacksBlock= */ true));
+          }
+        },
+        () -> {
+          finishRead(walk);
+          if (position.equals(walk.position)) {
+            startRound(walk, position, /* lacksBlock= */ false);
+          }
+        });
+  }
+
+  private void finishRead(ChainWalk walk) {
+    walk.reading = false;
+    openReadCount--;
+    scheduleStep();
+  }
+
+  private void startRound(ChainWalk walk, Position position, boolean lacksBlock) {
+    long expiryTimeMs = store.getExpiryTimeMs();
+    if (position.timeMs() <= expiryTimeMs) {
+      moveTo(walk, position);
+      return;
+    }
+    if (walk.search == null) {
+      // No link skips a block within this range.
+      long afterSequence = position.sequence() - ChangeChains.SKIP_FACTOR;
+      walk.search =
+          new BlockSearch(
+              walk.createPath(position, afterSequence, expiryTimeMs),
+              context.localHost,
+              context.getNowMs());
+      walk.checked &= position.equals(walk.gap);
+    }
+    walk.search.startRound(lacksBlock);
+  }
+
+  private boolean tryContinueRound(ChainWalk walk, BlockSearch search) {
+    long nowMs = context.getNowMs();
+    List<Integer> silentHosts = search.listSilentHosts();
+    if (nowMs < Math.max(nextRequestMs, walk.startTimeMs + START_DELAY_MS)
         || !store.acceptsCopies()
-        || isSaturated()) {
-      scheduleStep(START_DELAY_MS);
-      return;
+        || (!silentHosts.isEmpty()
+            && nowMs - search.getWaveTimeMs() < BlockSearch.REPLY_TIMEOUT_MS)) {
+      return false;
     }
-    walks.remove(walk);
-    walks.addLast(walk);
-    // No link skips a block within this range.
-    ChangePath path =
-        walk.path.toBuilder()
-            .setAfterSequence(Math.max(0, walk.path.getSequence() - ChangeChains.SKIP_FACTOR))
-            .setAfterTimeMs(store.getExpiryTimeMs())
-            .build();
-    store.findSpanStart(
-        path,
-        start ->
-            start.ifPresentOrElse(
-                block -> continueBefore(walk, block), () -> requestPath(walk, path)));
-  }
-
-  private void requestPath(Walk walk, ChangePath path) {
-    Group group = context.clusterState.getGroup(path.getObject());
+    silentHosts.forEach(host -> lastFailuresMsByHost.put(host, nowMs));
+    Set<Integer> likelyHosts = new TreeSet<>(walk.sourceHosts);
+    likelyHosts.addAll(ChangeStatusPoller.listPlacedHosts(context, walk.object));
     List<Integer> hosts =
-        Stream.concat(
-                streamHolders(group),
-                walk.asksWitnesses ? streamWitnesses(path.getObject()) : Stream.empty())
-            .distinct()
-            .filter(host -> host != context.localHost && !walk.failedHosts.contains(host))
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (!Views.isPlacedOn(group, context.localHost) || walk.timeMs <= path.getAfterTimeMs()) {
-      walks.remove(walk);
-      scheduleStep(STEP_INTERVAL_MS);
-    } else if (hosts.isEmpty()) {
-      walk.failedHosts.clear();
-      walk.asksWitnesses |= walk.retryDelayMs >= WITNESS_RETRY_DELAY_MS;
-      walk.dueMs = context.getNowMs() + walk.retryDelayMs;
-      walk.retryDelayMs = Math.min(2 * walk.retryDelayMs, MAX_RETRY_DELAY_MS);
-      scheduleStep(STEP_INTERVAL_MS);
+        search.listNextHosts(context.clusterState.getRoster(), likelyHosts, !walk.checked, nowMs);
+    if (hosts.isEmpty()) {
+      endRound(walk, search);
+      return true;
+    }
+    Collections.shuffle(hosts, context.environment.getRandom());
+    hosts.sort(
+        Comparator.comparingLong(host -> lastFailuresMsByHost.getOrDefault(host, Long.MIN_VALUE)));
+    for (int host : search.startWave(hosts, nowMs)) {
+      context.outbox.sendTransfer(
+          host, TransferMessage.newBuilder().addChangeRequests(search.path));
+    }
+    nextRequestMs = nowMs + (isSaturated() ? SATURATED_REQUEST_INTERVAL_MS : SLOW_REPLY_MS);
+    return true;
+  }
+
+  /** The search of a gap continues, because a host that has the block can return. */
+  private void endRound(ChainWalk walk, BlockSearch search) {
+    long nowMs = context.getNowMs();
+    search.endRound();
+    if (!walk.checked && search.isUnavailable(context.clusterState, nowMs)) {
+      LOG.warn(
+          "No running host has block {} of the change history of object {}",
+          search.path.getSequence(),
+          walk.object);
+      walk.checked = true;
+      walk.gap = walk.position;
+    }
+    if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
+      endPass(walk);
+    } else if (walk.checked && nowMs - search.startTimeMs >= MAX_GAP_SEARCH_MS) {
+      // An audit of the later blocks leads to the gap again.
+      walk.position = null;
+      walk.search = null;
     } else {
-      Collections.shuffle(hosts, context.environment.getRandom());
-      int host =
-          Collections.min(
-              hosts,
-              Comparator.comparingLong(
-                  other -> lastFailuresMsByHost.getOrDefault(other, Long.MIN_VALUE)));
-      PendingRequest request = new PendingRequest(walk, host, path, context.getNowMs());
-      pending = request;
-      context.outbox.sendTransfer(host, TransferMessage.newBuilder().addChangeRequests(path));
-      context.environment.schedule(
-          REPLY_TIMEOUT_MS, () -> finishRequest(request, ChangeBlocks.getDefaultInstance()));
+      walk.nextReadMs = nowMs + (walk.checked ? GAP_RETRY_DELAY_MS : RETRY_DELAY_MS);
     }
   }
 
-  private static Stream<Integer> streamHolders(Group group) {
-    return Stream.concat(
-            group.getView().getMembersList().stream(), group.getCandidatesList().stream())
-        .map(Member::getHost);
+  private void continueBefore(ChainWalk walk, ChangeBlock block) {
+    moveTo(
+        walk,
+        new Position(
+            block.getSequence() - 1,
+            block.getPreviousDigests(0),
+            block.getLogTimeMs() - block.getPreviousAgesMs(0)));
   }
 
-  private Stream<Integer> streamWitnesses(int object) {
-    Roster roster = context.clusterState.getRoster();
-    return roster.getActiveDomains().stream()
-        .map(domain -> WitnessSelection.selectWitness(context.clusterState, domain, object))
-        .filter(roster::isActiveHost);
-  }
-
-  private void finishRequest(PendingRequest request, ChangeBlocks reply) {
-    if (!request.equals(pending)) {
-      return;
-    }
-    pending = null;
-    List<ChangeBlock> blocks = ChangeChains.verifyBlocks(request.path, reply);
-    if (!ChangeChains.isCompleteReply(request.path, blocks)
-        || context.getNowMs() - request.sentMs > SLOW_REPLY_MS) {
-      lastFailuresMsByHost.put(request.host, context.getNowMs());
-    }
-    if (!blocks.isEmpty()
-        && blocks.reversed().stream()
-            .allMatch(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false))) {
-      continueBefore(request.walk, blocks.getLast());
-    } else {
-      request.walk.failedHosts.add(request.host);
-      scheduleStep(STEP_INTERVAL_MS);
+  private void moveTo(ChainWalk walk, Position position) {
+    walk.position = position;
+    walk.search = null;
+    walk.nextReadMs = Long.MIN_VALUE;
+    if (position.sequence() == 0 || position.timeMs() <= store.getExpiryTimeMs()) {
+      walk.checked = true;
+      walk.gap = null;
+      endPass(walk);
     }
   }
 
-  private void continueBefore(Walk walk, ChangeBlock block) {
-    walk.path =
-        walk.path.toBuilder()
-            .setSequence(block.getSequence() - 1)
-            .setDigest(block.getPreviousDigests(0))
-            .build();
-    walk.timeMs = block.getLogTimeMs() - block.getPreviousAgesMs(0);
-    walk.failedHosts.clear();
-    walk.retryDelayMs = START_DELAY_MS;
-    if (walk.timeMs <= store.getExpiryTimeMs()) {
-      walks.remove(walk);
-    }
-    scheduleStep(STEP_INTERVAL_MS);
+  private void endPass(ChainWalk walk) {
+    walk.position = null;
+    walk.search = null;
+    walk.nextReadMs = context.getNowMs() + PASS_INTERVAL_MS;
   }
 }

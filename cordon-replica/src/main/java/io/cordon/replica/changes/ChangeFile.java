@@ -37,35 +37,69 @@ final class ChangeFile {
   private long newestTimeMs;
   private int runCount;
 
-  ChangeFile(long number) {
+  /** While this is false, the file can have blocks that no span lists, of any age. */
+  private boolean loaded;
+
+  private boolean indexDamaged;
+
+  /** Describes the file in {@code sizesByName}, or else a new one. */
+  ChangeFile(long number, Map<String, Long> sizesByName) {
     blocksName = HexFormat.of().toHexDigits(number) + BLOCKS_SUFFIX;
     indexName = HexFormat.of().toHexDigits(number) + ".index";
-  }
-
-  /** Reads the index or, without a valid one, the runs up to the first damaged record. */
-  void loadFile(StoreFiles files, Map<String, Long> sizesByName) throws IOException {
     blockBytes = sizesByName.getOrDefault(blocksName, 0L);
     indexBytes = sizesByName.getOrDefault(indexName, 0L);
-    if (ChangeRecords.readRecord(files, indexName, 0, indexBytes, ChangeIndex.parser())
-            instanceof ChangeIndex stored
+    loaded = blockBytes == 0;
+  }
+
+  /** Reads the index or, without a valid one, the undamaged runs. It can be repeated. */
+  void loadFile(StoreFiles files) throws IOException {
+    unsealedSpansByObject.clear();
+    index = ChangeIndex.getDefaultInstance();
+    if (readIndex(files) instanceof ChangeIndex stored
         && stored.getFormatVersion() == FORMAT_VERSION) {
       index = stored;
       newestTimeMs = stored.getNewestTimeMs();
-      return;
+    } else {
+      for (long offset = 0; offset < blockBytes; ) {
+        if (readRun(files, offset) instanceof ChangeRun run) {
+          addToSpan(run, offset);
+          offset += ChangeRecords.getFramedSize(run);
+        } else {
+          offset = ChangeRecords.skipRecord(files, blocksName, offset, blockBytes);
+        }
+      }
+      // A killed process can have left runs that are not durable.
+      files.syncFiles(List.of(blocksName), /* syncsDirectory= */ true);
     }
-    for (long offset = 0;
-        readRun(files, offset) instanceof ChangeRun run;
-        offset += ChangeRecords.getFramedSize(run)) {
-      addToSpan(run, offset);
+    loaded = true;
+  }
+
+  private @Nullable ChangeIndex readIndex(StoreFiles files) {
+    try {
+      return indexDamaged
+          ? null
+          : ChangeRecords.readRecord(files, indexName, 0, indexBytes, ChangeIndex.parser());
+    } catch (IOException _) {
+      // The runs determine the index.
+      return null;
     }
+  }
+
+  String getName() {
+    return blocksName;
+  }
+
+  boolean isLoaded() {
+    return loaded;
   }
 
   long getByteCount() {
     return blockBytes + indexBytes;
   }
 
+  /** Returns {@link Long#MAX_VALUE} until the file is loaded. */
   long getNewestTimeMs() {
-    return newestTimeMs;
+    return loaded ? newestTimeMs : Long.MAX_VALUE;
   }
 
   boolean hasMaxRuns() {
@@ -90,7 +124,7 @@ final class ChangeFile {
 
   /** Moves the spans from memory to the index file, unless they are there. */
   void sealFile(StoreFiles files) throws IOException {
-    if (unsealedSpansByObject.isEmpty()) {
+    if (!loaded || unsealedSpansByObject.isEmpty()) {
       return;
     }
     ChangeIndex.Builder summary =
@@ -111,13 +145,12 @@ final class ChangeFile {
     records.addFirst(summary.build());
     ByteBuffer bytes = encodeRecords(records);
     indexBytes = bytes.remaining();
-    // A killed process can have left runs that are not durable.
-    files.syncFile(blocksName);
     files.deleteFile(TEMPORARY_NAME);
     files.writeBytes(TEMPORARY_NAME, 0, bytes);
     files.syncFile(TEMPORARY_NAME);
     files.renameFile(TEMPORARY_NAME, indexName);
     index = summary.build();
+    indexDamaged = false;
     unsealedSpansByObject.clear();
   }
 
@@ -126,7 +159,7 @@ final class ChangeFile {
     files.deleteFile(blocksName);
   }
 
-  /** Returns the undamaged spans that have a block with {@code sequence}. */
+  /** Returns the spans that have a block with {@code sequence}. A damaged one unloads the file. */
   List<ChangeSpanOrBuilder> findSpans(StoreFiles files, int object, long sequence)
       throws IOException {
     List<ChangeSpanOrBuilder> spans = new ArrayList<>();
@@ -143,16 +176,15 @@ final class ChangeFile {
     for (int row = firstRow;
         row < index.getObjectsCount() && index.getObjects(row) == object;
         row++) {
-      if (index.getFirstSequences(row) <= sequence
-          && sequence <= index.getLastSequences(row)
-          && ChangeRecords.readRecord(
-                  files,
-                  indexName,
-                  (long) ChangeRecords.getFramedSize(index) + index.getSpanOffsets(row),
-                  indexBytes,
-                  ChangeSpan.parser())
-              instanceof ChangeSpan span) {
-        spans.add(span);
+      if (index.getFirstSequences(row) <= sequence && sequence <= index.getLastSequences(row)) {
+        long offset = (long) ChangeRecords.getFramedSize(index) + index.getSpanOffsets(row);
+        if (ChangeRecords.readRecord(files, indexName, offset, indexBytes, ChangeSpan.parser())
+            instanceof ChangeSpan span) {
+          spans.add(span);
+        } else {
+          indexDamaged = true;
+          loaded = false;
+        }
       }
     }
     return spans;

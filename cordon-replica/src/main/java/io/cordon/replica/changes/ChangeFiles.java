@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,8 @@ final class ChangeFiles {
    */
   private static final int MIN_FILE_COUNT = 16;
 
-  record Usage(long fileBytes, long capacityBytes) {}
+  /** To stay within its capacity, the host may delete the blocks up to {@code evictionTimeMs}. */
+  record Usage(long fileBytes, long evictionTimeMs) {}
 
   /** A block, and where it was found. */
   private record Match(
@@ -60,43 +62,84 @@ final class ChangeFiles {
           || file.hasMaxRuns()
           || file.getByteCount() >= Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT)
           || logTimeMs - openFileStartMs >= disk.getRetentionMs() / MIN_FILE_COUNT) {
-        file = new ChangeFile(nextNumber++);
+        file = new ChangeFile(nextNumber++, Map.of());
         files.add(file);
         openFileStartMs = logTimeMs;
       }
       file.appendRuns(store, runs);
       openFile = file;
-      return new Usage(countBytes(), capacityBytes);
+      return measureUsage();
     }
   }
 
-  /** Deletes expired and excess files, and seals the closed ones. */
-  Usage maintainFiles(long logTimeMs) throws IOException {
+  /**
+   * Loads the files whose reads have failed, deletes expired and excess files, and seals the closed
+   * ones. A file that is not loaded precedes this process, so {@code uptimeMs} bounds its age.
+   */
+  Usage maintainFiles(long logTimeMs, long uptimeMs) throws IOException {
     try (StoreFiles store = openStore()) {
-      long byteCount = countBytes();
-      capacityBytes = disk.getCapacityBytes(byteCount);
+      files.forEach(this::tryLoadFile);
+      capacityBytes = disk.getCapacityBytes();
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
-      while (!files.isEmpty()
-          && (byteCount > capacityBytes
-              || files.getFirst().getNewestTimeMs() < logTimeMs - disk.getRetentionMs())) {
-        if (files.getFirst().equals(openFile)) {
-          openFile = null;
+      for (ChangeFile file : List.copyOf(files)) {
+        long ageMs = file.isLoaded() ? logTimeMs - file.getNewestTimeMs() : uptimeMs;
+        if (ageMs > disk.getRetentionMs()) {
+          deleteFile(store, file);
         }
-        files.getFirst().deleteFile(store);
-        byteCount -= files.removeFirst().getByteCount();
+      }
+      while (countBytes() > capacityBytes) {
+        LOG.warn(
+            "Deleting the change file {} within its retention: the history exceeds {} bytes",
+            files.getFirst().getName(),
+            capacityBytes);
+        deleteFile(store, files.getFirst());
       }
       for (ChangeFile file : files) {
         if (!file.equals(openFile)) {
           file.sealFile(store);
         }
       }
-      return new Usage(countBytes(), capacityBytes);
+      return measureUsage();
     }
   }
 
-  /** Follows {@code path} through {@code unwrittenRuns} and the files, until a reply is full. */
+  /**
+   * Follows {@code path} through {@code unwrittenRuns} and the files, until a reply is full. An
+   * empty result means that the host lacks the first block; if that is unknown, it throws.
+   */
   ChangeBlocks readPath(ChangePath path, List<ChangeRun> unwrittenRuns) throws IOException {
-    ChangeBlocks.Builder reply = ChangeBlocks.newBuilder();
+    return ChangeBlocks.newBuilder()
+        .addAllBlocks(readBlocks(path, unwrittenRuns, ChangeChains::continuePath))
+        .build();
+  }
+
+  /**
+   * Returns a block up to which the host has the first block of {@code path} and its predecessors.
+   * With {@code skipsSpan} it reads only the two ends of a span, and otherwise every block.
+   */
+  Optional<ChangeBlock> checkChain(
+      ChangePath path, List<ChangeRun> unwrittenRuns, boolean skipsSpan) throws IOException {
+    if (skipsSpan && findSpanStart(path) instanceof ChangeBlock first) {
+      return Optional.of(first);
+    }
+    List<ByteString> blocks = readBlocks(path, unwrittenRuns, ChangeFiles::continueAtPredecessor);
+    return blocks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(ChangeBlock.parseFrom(blocks.getLast()));
+  }
+
+  private static ChangePath continueAtPredecessor(ChangePath path, ChangeBlock block) {
+    ChangePath.Builder nearest =
+        path.toBuilder().setAfterSequence(Math.max(0, block.getSequence() - 2));
+    return ChangeChains.continuePath(nearest.build(), block);
+  }
+
+  private List<ByteString> readBlocks(
+      ChangePath path,
+      List<ChangeRun> unwrittenRuns,
+      BiFunction<ChangePath, ChangeBlock, ChangePath> continuePath)
+      throws IOException {
+    List<ByteString> blocks = new ArrayList<>();
     List<ChangeRun> runs = new ArrayList<>(unwrittenRuns);
     runs.addFirst(ChangeRun.getDefaultInstance());
     try (StoreFiles store = openStore()) {
@@ -111,32 +154,59 @@ final class ChangeFiles {
           runs.set(0, match.run);
           encoding = match.encoding;
         }
-        reply.addBlocks(encoding);
+        blocks.add(encoding);
         byteCount += encoding.size();
-        rest = ChangeChains.continuePath(rest, ChangeBlock.parseFrom(encoding));
+        rest = continuePath.apply(rest, ChangeBlock.parseFrom(encoding));
+      }
+    } catch (IOException e) {
+      // The caller's next read starts at the block that has failed.
+      if (blocks.isEmpty()) {
+        throw e;
       }
     }
-    return reply.build();
+    return blocks;
   }
 
-  /** Returns the first block of a span that has the first block of {@code path}. */
-  Optional<ChangeBlock> findSpanStart(ChangePath path) throws IOException {
+  private @Nullable ChangeBlock findSpanStart(ChangePath path) {
     try (StoreFiles store = openStore()) {
       return findMatch(store, path) instanceof Match match
               && match.file.findRun(store, match.span, match.span.getFirstSequence())
                   instanceof ChangeRun first
-          ? Optional.of(ChangeBlock.parseFrom(first.getBlocks(0)))
-          : Optional.empty();
+          ? ChangeBlock.parseFrom(first.getBlocks(0))
+          : null;
+    } catch (IOException _) {
+      // The caller reads each block instead, which reports a lasting error.
+      return null;
     }
   }
 
+  /** Returns null only if every file was searched. */
   private @Nullable Match findMatch(StoreFiles store, ChangePath path) throws IOException {
+    IOException error = null;
     for (ChangeFile file : files.reversed()) {
-      for (ChangeSpanOrBuilder span : file.findSpans(store, path.getObject(), path.getSequence())) {
-        if (file.findRun(store, span, path.getSequence()) instanceof ChangeRun run
-            && findBlock(List.of(run), path) instanceof ByteString encoding) {
-          return new Match(encoding, run, file, span);
+      try {
+        if (findMatchInFile(store, file, path) instanceof Match match) {
+          return match;
         }
+        if (!file.isLoaded()) {
+          error = new IOException("the change file " + file.getName() + " is not loaded");
+        }
+      } catch (IOException e) {
+        error = e;
+      }
+    }
+    if (error != null) {
+      throw error;
+    }
+    return null;
+  }
+
+  private static @Nullable Match findMatchInFile(StoreFiles store, ChangeFile file, ChangePath path)
+      throws IOException {
+    for (ChangeSpanOrBuilder span : file.findSpans(store, path.getObject(), path.getSequence())) {
+      if (file.findRun(store, span, path.getSequence()) instanceof ChangeRun run
+          && findBlock(List.of(run), path) instanceof ByteString encoding) {
+        return new Match(encoding, run, file, span);
       }
     }
     return null;
@@ -152,6 +222,28 @@ final class ChangeFiles {
       }
     }
     return null;
+  }
+
+  private void deleteFile(StoreFiles store, ChangeFile file) throws IOException {
+    if (file.equals(openFile)) {
+      openFile = null;
+    }
+    file.deleteFile(store);
+    files.remove(file);
+  }
+
+  private Usage measureUsage() {
+    long byteCount = countBytes();
+    boolean isNearCapacity = byteCount >= capacityBytes - capacityBytes / MIN_FILE_COUNT * 2;
+    return new Usage(
+        byteCount,
+        isNearCapacity
+            ? files.stream()
+                .filter(ChangeFile::isLoaded)
+                .mapToLong(ChangeFile::getNewestTimeMs)
+                .min()
+                .orElse(0)
+            : 0);
   }
 
   private long countBytes() {
@@ -174,16 +266,23 @@ final class ChangeFiles {
     for (String name : sizesByName.keySet()) {
       if (name.matches("[0-7][0-9a-f]{15}\\" + ChangeFile.BLOCKS_SUFFIX)) {
         nextNumber = HexFormat.fromHexDigitsToLong(name, 0, 2 * Long.BYTES);
-        files.add(new ChangeFile(nextNumber++));
-        try (StoreFiles store = disk.openFiles()) {
-          files.getLast().loadFile(store, sizesByName);
-        } catch (IOException e) {
-          LOG.warn(
-              "The change file {} is unreadable, and will be copied from peers: {}",
-              name,
-              e.getMessage());
-        }
+        files.add(new ChangeFile(nextNumber++, sizesByName));
       }
+    }
+    files.forEach(this::tryLoadFile);
+  }
+
+  private void tryLoadFile(ChangeFile file) {
+    if (file.isLoaded()) {
+      return;
+    }
+    try (StoreFiles store = disk.openFiles()) {
+      file.loadFile(store);
+    } catch (IOException e) {
+      LOG.warn(
+          "The change file {} is unreadable, and will be read again: {}",
+          file.getName(),
+          e.getMessage());
     }
   }
 }

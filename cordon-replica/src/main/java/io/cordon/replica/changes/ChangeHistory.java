@@ -1,79 +1,92 @@
 package io.cordon.replica.changes;
 
-import io.cordon.execution.ChangeHeads;
-import io.cordon.execution.ExecutedBatch;
-import io.cordon.execution.ObjectState;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
-import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
+import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.runtime.DomainLimiter;
+import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
+import io.cordon.replica.proto.ChangeStatus;
 import io.cordon.replica.proto.TransferMessage;
-import io.cordon.replica.store.DiskQueue;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the blocks that a host computes, and serves them to consumers and new holders. */
 public final class ChangeHistory {
+  private static final long TICK_MS = 200;
 
-  /** All peers share one client's allowance of open reads. */
-  private static final long PEER_SOURCE = -1;
+  /** A saturated host serves a tenth of the rate. */
+  private static final int SATURATED_REQUEST_TOKENS = 10;
 
   private final ReplicaContext context;
+  private final Supplier<Map<Integer, ExecutionPipeline>> activeCopies;
+  private final IntPredicate isBehind;
   private final ChangeStore store;
   private final ChangeBackfill backfill;
-  private final DiskQueue headReads;
-  private final boolean enabled;
+  private final ChangeStatusPoller poller;
   private final DomainLimiter peerLimiter =
       new DomainLimiter(/* tokensPerSecond= */ 10, /* burstTokens= */ 20);
+  private final DomainLimiter statusLimiter =
+      new DomainLimiter(/* tokensPerSecond= */ 5, /* burstTokens= */ 10);
 
-  public ChangeHistory(ReplicaContext context) {
+  /**
+   * @param activeCopies the host's members and candidates that download no state, by object
+   * @param isBehind whether a local copy of an object has yet to compute blocks that it can compute
+   */
+  public ChangeHistory(
+      ReplicaContext context,
+      Supplier<Map<Integer, ExecutionPipeline>> activeCopies,
+      IntPredicate isBehind) {
     this.context = context;
+    this.activeCopies = activeCopies;
+    this.isBehind = isBehind;
     store = new ChangeStore(context.environment, context.clusterState::getLogTimeMs);
     backfill = new ChangeBackfill(context, store);
-    headReads = new DiskQueue(context.environment);
-    enabled = context.environment.getChangeDisk().getRetentionMs() > 0;
+    poller = new ChangeStatusPoller(context);
+    context
+        .environment
+        .getMetrics()
+        .registerGauge(
+            "change_incomplete_objects",
+            "Objects whose earlier changes are still being checked or copied",
+            this::countIncompleteObjects);
   }
 
   public void startMaintenance() {
     store.startMaintenance();
-  }
-
-  /** Takes the state that a copy executes from, whose earlier blocks the host may lack. */
-  public void addBaseState(int object, ObjectState state) {
-    headReads.addTask(
-        () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), object),
-        head -> {
-          if (enabled && head.getSequence() > 0) {
-            backfill.startWalk(
-                object, head.getSequence(), head.getDigests(0), head.getLogTimesMs(0));
-          }
-        },
-        // Execution fails on the same page, and the repaired copy calls again.
-        _ -> {});
-  }
-
-  public void recordExecuted(ExecutedBatch executed) {
-    if (enabled
-        && executed.changeBlock() instanceof EncodedBlock encoded
-        && !store.addBlock(encoded, /* executed= */ true)) {
-      ChangeBlock block = encoded.block();
-      backfill.startWalk(
-          block.getObject(), block.getSequence(), encoded.computeDigest(), block.getLogTimeMs());
+    if (isEnabled()) {
+      context.environment.scheduleRepeating(TICK_MS, () -> backfill.handleTick(activeCopies.get()));
     }
   }
 
-  /** An endorser can be one of the only two correct hosts that compute {@code block}. */
-  public void recordEndorsed(@Nullable EncodedBlock block) {
-    if (enabled && block != null) {
+  /** Takes what a copy or an endorser has computed. Either can be one of only two correct hosts. */
+  public void recordBlock(@Nullable EncodedBlock block) {
+    if (block != null && isEnabled()) {
       store.addBlock(block, /* executed= */ true);
     }
+  }
+
+  /** Returns whether copies must pause their execution until blocks are written. */
+  public boolean isFull() {
+    return store.isFull();
+  }
+
+  /** An endorser cannot compute a block again, so it executes only while this holds. */
+  public boolean isWritable() {
+    return !store.isFull() && !store.hasFailedWrite();
   }
 
   /**
@@ -86,47 +99,97 @@ public final class ChangeHistory {
         .sync(() -> store.syncBlocks(header.getObject(), header.getHeight(), callback));
   }
 
-  /** Returns the highest height that a snapshot may have, so that a crash loses no block. */
-  public long getMaxSnapshotHeight(int object) {
+  /** Returns the height up to which no block depends on a replay. */
+  public long getDurableHeight(int object) {
     return store.getDurableHeight(object);
+  }
+
+  /** Returns the fields of an active copy's status that describe its history. */
+  public ReplicaStatus getStatus(int object, ExecutionPipeline execution) {
+    return isEnabled()
+        ? backfill.getStatus(object, execution)
+        : ReplicaStatus.newBuilder()
+            .setObject(object)
+            .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
+            .build();
+  }
+
+  /** Returns what a host that has started waits for, or an empty string. Poll it. */
+  public String findRebuildReason(boolean isDiskLost) {
+    BitSet objects = poller.findAwaitedObjects(getStatuses(), isDiskLost);
+    return objects.isEmpty()
+        ? ""
+        : "the change history of %d objects, such as object %d, is being checked or copied"
+            .formatted(objects.cardinality(), objects.nextSetBit(0));
   }
 
   /**
    * Serves a client whose role the caller has checked. The callback gets nothing if the host is
-   * busy.
+   * busy, or cannot tell whether it has the first block.
    */
   public void serveClient(int client, ChangePath path, Consumer<Optional<ChangeBlocks>> callback) {
-    store.readPath(Integer.toUnsignedLong(client), path, callback);
+    readPath(Integer.toUnsignedLong(client), path, callback);
   }
 
   public void handleMessage(int host, TransferMessage message) {
     message.getChangeRepliesList().forEach(reply -> backfill.acceptReply(host, reply));
     message.getChangeRequestsList().stream().limit(1).forEach(path -> servePeer(host, path));
+    message.getChangeStatusesList().forEach(status -> poller.acceptStatus(host, status));
+    if (message.getRequestsChangeStatus()
+        && statusLimiter.tryAcquire(
+            context.clusterState.getRoster(), host, 1, context.getNowMs())) {
+      context.outbox.sendTransfer(
+          host,
+          TransferMessage.newBuilder()
+              .addChangeStatuses(ChangeStatus.newBuilder().addAllCopies(getStatuses().values())));
+    }
+  }
+
+  private boolean isEnabled() {
+    return context.environment.getChangeDisk().getRetentionMs() > 0;
+  }
+
+  private Map<Integer, ReplicaStatus> getStatuses() {
+    Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+    activeCopies.get().forEach((object, copy) -> statuses.put(object, getStatus(object, copy)));
+    return statuses;
+  }
+
+  private long countIncompleteObjects() {
+    return getStatuses().values().stream()
+        .filter(copy -> copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)
+        .count();
+  }
+
+  private void readPath(long source, ChangePath path, Consumer<Optional<ChangeBlocks>> callback) {
+    boolean behind = isBehind.test(path.getObject());
+    store.readPath(
+        source,
+        path,
+        reply -> callback.accept(reply.filter(blocks -> !behind || blocks.getBlocksCount() > 0)));
   }
 
   /** Only a host that holds the object may read its changes. */
   private void servePeer(int host, ChangePath path) {
-    Consumer<Optional<ChangeBlocks>> replier =
-        blocks ->
-            context.outbox.sendTransfer(
-                host,
-                TransferMessage.newBuilder()
-                    .addChangeReplies(
-                        ChangeReply.newBuilder()
-                            .setPath(path)
-                            .setBlocks(blocks.orElse(ChangeBlocks.getDefaultInstance()))));
-
     if (!context.clusterState.isInitialized()
         || !context.cluster.isKnownObject(path.getObject())
         || path.getDigest().size() != Digests.DIGEST_BYTES
         || !Views.isPlacedOn(context.clusterState.getGroup(path.getObject()), host)) {
       return;
     }
-    if (peerLimiter.tryAcquire(context.clusterState.getRoster(), host, 1, context.getNowMs())
-        && !backfill.isSaturated()) {
-      store.readPath(PEER_SOURCE, path, replier);
+    Roster roster = context.clusterState.getRoster();
+    int tokenCount = backfill.isSaturated() ? SATURATED_REQUEST_TOKENS : 1;
+    if (peerLimiter.tryAcquire(roster, host, tokenCount, context.getNowMs())) {
+      // Each domain has one client's allowance of open reads.
+      readPath(-1L - roster.getDomainOf(host), path, blocks -> sendReply(host, path, blocks));
     } else {
-      replier.accept(Optional.empty());
+      sendReply(host, path, Optional.empty());
     }
+  }
+
+  private void sendReply(int host, ChangePath path, Optional<ChangeBlocks> blocks) {
+    ChangeReply.Builder reply = ChangeReply.newBuilder().setPath(path);
+    blocks.ifPresent(found -> reply.setBlocks(found).setLacksBlock(found.getBlocksCount() == 0));
+    context.outbox.sendTransfer(host, TransferMessage.newBuilder().addChangeReplies(reply));
   }
 }

@@ -13,6 +13,8 @@ final class ChangeRecords {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
+  private record Header(int length, int checksum) {}
+
   private ChangeRecords() {}
 
   static int getFramedSize(MessageLite message) {
@@ -28,16 +30,31 @@ final class ChangeRecords {
   static <T extends MessageLite> @Nullable T readRecord(
       StoreFiles files, String name, long offset, long endOffset, Parser<T> parser)
       throws IOException {
+    if (!(readHeader(files, name, offset, endOffset) instanceof Header header)) {
+      return null;
+    }
+    byte[] bytes = files.readBytes(name, offset + HEADER_BYTES, header.length);
+    return computeChecksum(bytes) == header.checksum ? parser.parseFrom(bytes) : null;
+  }
+
+  /** Returns the offset after a damaged record, or {@code endOffset} if its length is invalid. */
+  static long skipRecord(StoreFiles files, String name, long offset, long endOffset)
+      throws IOException {
+    return readHeader(files, name, offset, endOffset) instanceof Header header
+        ? offset + HEADER_BYTES + header.length
+        : endOffset;
+  }
+
+  private static @Nullable Header readHeader(
+      StoreFiles files, String name, long offset, long endOffset) throws IOException {
     if (offset + HEADER_BYTES > endOffset) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(files.readBytes(name, offset, HEADER_BYTES));
-    int length = header.getInt();
-    if (length <= 0 || length > MAX_RECORD_BYTES || offset + HEADER_BYTES + length > endOffset) {
-      return null;
-    }
-    byte[] bytes = files.readBytes(name, offset + HEADER_BYTES, length);
-    return computeChecksum(bytes) == header.getInt() ? parser.parseFrom(bytes) : null;
+    ByteBuffer bytes = ByteBuffer.wrap(files.readBytes(name, offset, HEADER_BYTES));
+    int length = bytes.getInt();
+    return length <= 0 || length > MAX_RECORD_BYTES || offset + HEADER_BYTES + length > endOffset
+        ? null
+        : new Header(length, bytes.getInt());
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -8,9 +8,8 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.replica.proto.ChangeRun;
 import io.cordon.replica.store.DiskQueue;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A host's history of changes, on the event loop. It writes the blocks of all objects together,
- * once a second. No request waits for that, because a replay recomputes what a crash loses.
+ * once a second. No request waits for that, because a replay recomputes what a crash loses. It
+ * drops no block: a failed write is repeated, and execution pauses while it is {@link #isFull}.
  */
 final class ChangeStore {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeStore.class);
@@ -33,31 +33,33 @@ final class ChangeStore {
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
   private static final int MAX_READS_PER_SOURCE = 64;
 
+  private record Height(int object, long height) {}
+
   private final Environment environment;
   private final LongSupplier logTimeMs;
+  private final long startTimeMs;
   private final DiskQueue queue;
   private final ChangeFiles files;
   private final LongConsumer errorCounter;
   private final LongConsumer servedCounter;
   private final Map<Long, Integer> readCountsBySource = new HashMap<>();
-  private final List<Runnable> waitingSyncs = new ArrayList<>();
+  private final Map<Height, Runnable> waitingSyncs = new LinkedHashMap<>();
   private RunBuffer collecting = new RunBuffer();
   private RunBuffer writing = new RunBuffer();
   private boolean writeScheduled;
   private boolean writeRunning;
   private boolean writeFailed;
-  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, Long.MAX_VALUE);
+  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, 0);
   private long nextWarningMs = Long.MIN_VALUE;
 
   ChangeStore(Environment environment, LongSupplier logTimeMs) {
     this.environment = environment;
     this.logTimeMs = logTimeMs;
+    startTimeMs = environment.getMonotonicTimeMs();
     queue = new DiskQueue(environment);
     files = new ChangeFiles(environment.getChangeDisk());
     Metrics metrics = environment.getMetrics();
-    errorCounter =
-        metrics.registerCounter(
-            "change_errors", "Failed accesses to change files, and dropped blocks");
+    errorCounter = metrics.registerCounter("change_errors", "Failed accesses to change files");
     servedCounter =
         metrics.registerCounter("change_served_blocks", "Blocks read for consumers and peers");
     metrics.registerGauge(
@@ -69,8 +71,9 @@ final class ChangeStore {
         MAINTENANCE_INTERVAL_MS,
         () -> {
           long nowMs = logTimeMs.getAsLong();
+          long uptimeMs = environment.getMonotonicTimeMs() - startTimeMs;
           queue.addTask(
-              () -> files.maintainFiles(nowMs),
+              () -> files.maintainFiles(nowMs, uptimeMs),
               newUsage -> {
                 usage = newUsage;
                 startMaintenance();
@@ -82,49 +85,52 @@ final class ChangeStore {
         });
   }
 
-  /** Returns the log time up to which this host keeps no change. */
+  /** Returns the log time up to which this host need keep no change. */
   long getExpiryTimeMs() {
-    return Math.max(0, logTimeMs.getAsLong() - environment.getChangeDisk().getRetentionMs());
+    return Math.max(
+        usage.evictionTimeMs(),
+        logTimeMs.getAsLong() - environment.getChangeDisk().getRetentionMs());
   }
 
-  /** Returns false if it has dropped {@code block}, because the disk fails or is too slow. */
-  boolean addBlock(EncodedBlock block, boolean executed) {
-    if (collecting.getByteCount() + writing.getByteCount() >= MAX_UNWRITTEN_BYTES) {
-      reportError(
-          new IOException(
-              "a block is dropped, because " + MAX_UNWRITTEN_BYTES + " bytes are unwritten"));
-      return false;
-    }
+  void addBlock(EncodedBlock block, boolean executed) {
     collecting.addBlock(block, executed);
     scheduleWrite();
-    return true;
   }
 
-  /** Near its capacity, the store would only delete what it has copied. */
+  /** Returns whether the disk is so far behind that the host must compute no further block. */
+  boolean isFull() {
+    return collecting.getByteCount() + writing.getByteCount() >= MAX_UNWRITTEN_BYTES;
+  }
+
+  boolean hasFailedWrite() {
+    return writeFailed;
+  }
+
   boolean acceptsCopies() {
-    return !writeFailed
-        && collecting.getByteCount() < EARLY_WRITE_BYTES
-        && usage.fileBytes() < usage.capacityBytes() / 4 * 3;
+    return !writeFailed && collecting.getByteCount() < EARLY_WRITE_BYTES;
   }
 
-  /**
-   * Returns the height up to which the object's blocks need no replay. A failing disk holds back no
-   * snapshot, because only a snapshot frees the space of batches.
-   */
+  /** Returns whether a block of {@code object} that no replay computes is only in memory. */
+  boolean hasUnwrittenCopy(int object) {
+    return collecting.hasCopiedBlock(object) || writing.hasCopiedBlock(object);
+  }
+
+  /** Returns the height up to which the object's blocks need no replay. */
   long getDurableHeight(int object) {
-    return writeFailed
-        ? Long.MAX_VALUE
-        : Math.min(collecting.getFirstHeight(object), writing.getFirstHeight(object)) - 1;
+    return Math.min(collecting.getFirstHeight(object), writing.getFirstHeight(object)) - 1;
   }
 
   /**
    * Writes at once, and runs {@code callback} when the durable height has reached {@code height}.
+   * It replaces a callback that waits for the same height.
    */
   void syncBlocks(int object, long height, Runnable callback) {
     if (getDurableHeight(object) >= height) {
       callback.run();
-    } else {
-      waitingSyncs.add(() -> syncBlocks(object, height, callback));
+      return;
+    }
+    waitingSyncs.put(new Height(object, height), callback);
+    if (!writeFailed) {
       startWrite();
     }
   }
@@ -142,10 +148,7 @@ final class ChangeStore {
           reply.ifPresent(blocks -> servedCounter.accept(blocks.getBlocksCount()));
           callback.accept(reply);
         };
-    List<ChangeRun> unwritten =
-        Stream.of(collecting, writing)
-            .flatMap(buffer -> buffer.streamRuns(path.getObject()))
-            .toList();
+    List<ChangeRun> unwritten = listUnwrittenRuns(path.getObject());
     queue.addTask(
         () -> Optional.of(files.readPath(path, unwritten)),
         finisher,
@@ -155,15 +158,24 @@ final class ChangeStore {
         });
   }
 
-  /** See {@link ChangeFiles#findSpanStart}. An unreadable block counts as missing. */
-  void findSpanStart(ChangePath path, Consumer<Optional<ChangeBlock>> callback) {
+  /** See {@link ChangeFiles#checkChain}. */
+  void checkChain(
+      ChangePath path,
+      boolean skipsSpan,
+      Consumer<Optional<ChangeBlock>> onSuccess,
+      Runnable onFailure) {
+    List<ChangeRun> unwritten = listUnwrittenRuns(path.getObject());
     queue.addTask(
-        () -> files.findSpanStart(path),
-        callback,
+        () -> files.checkChain(path, unwritten, skipsSpan),
+        onSuccess,
         error -> {
           reportError(error);
-          callback.accept(Optional.empty());
+          onFailure.run();
         });
+  }
+
+  private List<ChangeRun> listUnwrittenRuns(int object) {
+    return Stream.of(collecting, writing).flatMap(buffer -> buffer.streamRuns(object)).toList();
   }
 
   private void scheduleWrite() {
@@ -207,9 +219,9 @@ final class ChangeStore {
   private void finishWrite(boolean failed) {
     writeRunning = false;
     writeFailed = failed;
-    List<Runnable> syncs = List.copyOf(waitingSyncs);
+    Map<Height, Runnable> syncs = new LinkedHashMap<>(waitingSyncs);
     waitingSyncs.clear();
-    syncs.forEach(Runnable::run);
+    syncs.forEach((key, callback) -> syncBlocks(key.object, key.height, callback));
     scheduleWrite();
   }
 

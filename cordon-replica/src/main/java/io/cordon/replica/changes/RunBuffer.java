@@ -18,6 +18,7 @@ final class RunBuffer {
   private static final class ObjectRuns {
     final List<ChangeRun.Builder> runs = new ArrayList<>();
     long firstHeight = Long.MAX_VALUE;
+    boolean hasCopiedBlock;
     long nextSequence;
     int lastRunBytes;
   }
@@ -39,6 +40,8 @@ final class RunBuffer {
     entry.runs.getLast().addBlocks(encoding).setLastTimeMs(block.getLogTimeMs());
     if (executed) {
       entry.firstHeight = Math.min(entry.firstHeight, block.getHeight());
+    } else {
+      entry.hasCopiedBlock = true;
     }
     entry.nextSequence = block.getSequence() + 1;
     entry.lastRunBytes += encoding.size();
@@ -54,6 +57,10 @@ final class RunBuffer {
     return runsByObject.get(object) instanceof ObjectRuns entry
         ? entry.firstHeight
         : Long.MAX_VALUE;
+  }
+
+  boolean hasCopiedBlock(int object) {
+    return runsByObject.get(object) instanceof ObjectRuns entry && entry.hasCopiedBlock;
   }
 
   Stream<ChangeRun> streamRuns(int object) {

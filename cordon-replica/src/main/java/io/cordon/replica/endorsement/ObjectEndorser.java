@@ -374,7 +374,9 @@ final class ObjectEndorser {
       return;
     }
 
-    if (context.serviceFaults.isHung(entry) || !context.environment.getLogStorage().isWritable()) {
+    if (context.serviceFaults.isHung(entry)
+        || !context.environment.getLogStorage().isWritable()
+        || !changes.isWritable()) {
       return;
     }
     HeightProof proof = removeProof(proofKey);
@@ -446,7 +448,7 @@ final class ObjectEndorser {
     copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
     batches.storeBatch(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
-    changes.recordEndorsed(execution.changeBlock());
+    changes.recordBlock(execution.changeBlock());
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);
     }

@@ -13,9 +13,12 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.StoreFiles;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,18 +110,93 @@ class ChangeStoreTest {
   }
 
   @Test
-  void aFullDiskHoldsBackNoSnapshotAndLosesNoBlock() {
+  void aFailedWriteIsRepeatedAndNotDurableBefore() {
+    List<Long> syncedHeights = new ArrayList<>();
+    writeBlocks(chain, 0, 50);
     host.setDiskFull(true);
-    writeBlocks(chain, 0, 100);
+    writeBlocks(chain, 50, 100);
+    store.syncBlocks(1, 100, () -> syncedHeights.add(100L));
     writeBlocks(chain, 100, 200);
-    assertThat(store.getDurableHeight(1)).isEqualTo(Long.MAX_VALUE);
+    assertThat(store.getDurableHeight(1)).isEqualTo(50);
+    assertThat(syncedHeights).isEmpty();
     assertServes(chain, 200, 0);
 
     host.setDiskFull(false);
     cluster.runForMs(3_000);
     restartStore();
 
+    assertThat(syncedHeights).containsExactly(100L);
     assertServes(chain, 200, 0);
+  }
+
+  @Test
+  void noBlockIsDroppedWhileTheDiskIsFarBehind() {
+    TestChain large = new TestChain(1).appendBlocks(5, "x".repeat(8 << 20)).appendBlocks(1, "last");
+    addBlocks(large, 0, 6);
+    assertThat(store.isFull()).isTrue();
+
+    cluster.runForMs(2_000);
+
+    assertThat(store.isFull()).isFalse();
+    assertServes(large, 6, 5);
+  }
+
+  @Test
+  void aFileWhoseReadFailsAtTheStartIsKeptAndReadAgain() {
+    disk.retentionMs = 50_000;
+    logTimeMs = 100_000;
+    writeBlocks(chain, 9_000, 10_000);
+    disk.files.setFailsReads(true);
+    restartStore();
+    cluster.runForMs(21_000);
+    List<Optional<ChangeBlocks>> replies = new ArrayList<>();
+    store.readPath(0, chain.createPath(10_000, 9_000), replies::add);
+    cluster.runForMs(50);
+    assertThat(replies).containsExactly(Optional.empty());
+
+    disk.files.setFailsReads(false);
+    cluster.runForMs(11_000);
+
+    assertServes(chain, 10_000, 9_000);
+  }
+
+  @Test
+  void aFileThatStaysUnreadableExpiresOneRetentionAfterTheStart() {
+    disk.retentionMs = 25_000;
+    writeBlocks(chain, 0, 100);
+    disk.files.setFailsReads(true);
+    restartStore();
+
+    cluster.runForMs(31_000);
+
+    assertThat(disk.files.countBytes()).isZero();
+  }
+
+  @Test
+  void aDamagedRunOfAnUnsealedFileCostsNoLaterRun() {
+    writeBlocks(chain, 0, 100);
+    writeBlocks(chain, 100, 200);
+    disk.files.flipBits("first".getBytes(StandardCharsets.UTF_8));
+
+    restartStore();
+
+    assertServes(chain, 200, 100);
+  }
+
+  @Test
+  void aDamagedIndexIsRebuiltFromTheRuns() throws IOException {
+    writeBlocks(chain, 0, 100);
+    restartStore();
+    cluster.runForMs(11_000);
+    String name = "0000000000000000.index";
+    StoreFiles files = disk.openFiles();
+    byte[] lastRecordEnd = files.readBytes(name, files.listFiles().get(name) - 8, 8);
+    assertThat(disk.files.flipBits(lastRecordEnd)).isOne();
+
+    store.readPath(0, chain.createPath(100, 0), _ -> {});
+    cluster.runForMs(11_000);
+
+    assertServes(chain, 100, 0);
   }
 
   @Test
@@ -145,6 +223,8 @@ class ChangeStoreTest {
     cluster.runForMs(11_000);
 
     assertThat(disk.files.countBytes()).isBetween(150_000L, 200_000L);
+    // Otherwise the host would copy the deleted blocks again, and be waited for.
+    assertServes(chain, 10_000, (int) store.getExpiryTimeMs() / 10);
     assertServes(chain, 10_000, 8_000);
   }
 

@@ -80,6 +80,7 @@ final class DurabilitySimulation {
 
   private void runEpisodes() {
     simulation.cluster.startAll(simulation::createHandler);
+    simulation.monitor.createChangeHistoryChecker().startChecks();
     simulation.waitUntilServing("the start", /* outage= */ false);
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       simulation.workload.startLoad(REQUESTS_PER_SECOND);
@@ -98,6 +99,8 @@ final class DurabilitySimulation {
       simulation.workload.readBackWrites();
       simulation.waitForReads("reading back");
     }
+    // The one copy that an episode leaves can be a new one, which lacks the history.
+    simulation.waitForChangeHistory(/* allowsLoss= */ true);
     simulation.monitor.checkFinalState();
   }
 

@@ -152,6 +152,7 @@ public final class Simulation {
 
   void runPhases() {
     cluster.startAll(this::createHandler);
+    monitor.createChangeHistoryChecker().startChecks();
     if (scenario.isFaultFree() || random.nextInt(4) != 0) {
       waitUntilServing("the start", /* outage= */ false);
     }
@@ -175,6 +176,7 @@ public final class Simulation {
     workload.readBackWrites();
     waitForReads("reading back");
     waitForPlacement();
+    waitForChangeHistory(/* allowsLoss= */ false);
     monitor.checkFinalState();
     Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
         !scenario.isFaultFree() || workload.getFailedCount() == 0,
@@ -248,6 +250,14 @@ public final class Simulation {
           2 * PROGRESS_TIMEOUT_MS,
           "the placement converged");
     }
+  }
+
+  void waitForChangeHistory(boolean allowsLoss) {
+    waitUntilResolved(
+        Invariant.CHANGE_HISTORY_IS_DURABLE,
+        () -> monitor.createChangeHistoryChecker().findProblem(allowsLoss),
+        2 * PROGRESS_TIMEOUT_MS,
+        "the last write");
   }
 
   void waitForReads(String since) {

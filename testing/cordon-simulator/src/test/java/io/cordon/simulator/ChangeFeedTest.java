@@ -2,18 +2,26 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.adversary.Behaviors;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
+import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.StoreFiles;
+import io.cordon.replica.proto.TransferMessage;
 import io.cordon.simulator.faults.FaultKind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,8 +86,9 @@ class ChangeFeedTest {
         });
   }
 
-  @Test
-  void blocksThatOnlyEndorsersComputedOutlastTheMembers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blocksThatOnlyEndorsersComputedOutlastTheMembers(boolean failsWrites) {
     parameters.setRoundIntervalMs(100);
     runScript(
         TestCluster.newBuilder()
@@ -96,8 +105,16 @@ class ChangeFeedTest {
           simulation.runForMs(8_000);
           List<SimulatedHost> members = listHosts(getGroup().getView().getMembersList());
           List<SimulatedHost> learners = listHosts(getGroup().getCandidatesList());
+          List<SimulatedHost> failingHosts =
+              simulation.cluster.getHosts().stream()
+                  .filter(
+                      host -> failsWrites && !members.contains(host) && !learners.contains(host))
+                  .toList();
+          failingHosts.forEach(host -> host.getChangeDisk().files.setFull(true));
           learners.forEach(SimulatedHost::crash);
           simulation.runForMs(6_000);
+          failingHosts.forEach(host -> host.getChangeDisk().files.setFull(false));
+          failingHosts.forEach(SimulatedHost::restart);
           learners.forEach(SimulatedHost::restart);
           members.forEach(this::replaceDisk);
           simulation.runForMs(10_000);
@@ -125,12 +142,13 @@ class ChangeFeedTest {
             host.getChangeDisk().files.erase();
             host.restart();
           }
-          simulation.runForMs(15_000);
+          simulation.runForMs(2_000);
           assertThat(listIncompleteCounts(holders)).containsOnly(1L);
 
           simulation.runForMs(30_000);
 
           assertThat(listIncompleteCounts(holders)).containsOnly(0L);
+          readAllChangesFrom(holders);
           assertThat(listHosts(Views.listHolders(getGroup()))).isEqualTo(holders);
         });
   }
@@ -152,6 +170,154 @@ class ChangeFeedTest {
             }
             simulation.cluster.getHosts().forEach(SimulatedHost::restart);
           }
+          stopLoad();
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void aCopyThatIsRetiredWhileItCopiesTheHistoryContinuesWhenItIsReused() {
+    parameters.setPurgatoryMs(15_000);
+    runScript(
+        4,
+        () -> {
+          sendLoad(3_000);
+          SimulatedHost host = simulation.cluster.getHost(0);
+          blockChangeReplies(40_000);
+          replaceDisk(host);
+          simulation.runForMs(35_000);
+          assertThat(listIncompleteCounts(List.of(host))).containsOnly(3L);
+          host.crash();
+          simulation.runForMs(6_000);
+          host.restart();
+
+          simulation.waitUntilServing("the restart", /* outage= */ false);
+          simulation.runForMs(10_000);
+
+          readAllChangesFrom(List.of(host));
+        });
+  }
+
+  @Test
+  void aGroupThatHasMovedCopiesTheHistoryFromItsFormerHosts() {
+    parameters.setPurgatoryMs(30_000);
+    runScript(
+        TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4),
+        () -> {
+          sendLoad(8_000);
+          List<SimulatedHost> formerHosts = listHosts(Views.listHolders(getGroup()));
+          formerHosts.forEach(SimulatedHost::crash);
+          simulation.runForMs(8_000);
+          formerHosts.forEach(SimulatedHost::restart);
+
+          simulation.waitUntilServing("the move", /* outage= */ false);
+          simulation.runForMs(10_000);
+
+          List<SimulatedHost> holders = listHosts(Views.listHolders(getGroup()));
+          assertThat(holders).hasSize(4).doesNotContainAnyElementsOf(formerHosts);
+          readAllChangesFrom(holders);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replacingEachDiskAsSoonAsThePreviousHostIsReadyLosesNoBlock(int hostsPerDomain) {
+    runScript(
+        TestCluster.newBuilder().setDomains(4, hostsPerDomain).setObjects(1, 4),
+        () -> {
+          sendLoad(3_000);
+          for (SimulatedHost host : listHosts(Views.listHolders(getGroup()))) {
+            blockChangeReplies(20_000);
+            replaceDisk(host);
+            simulation.waitUntilServing("the loss of a disk", /* outage= */ false);
+          }
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
+  void aHostThatGetsANewCopyStaysReadyWhileItCopiesTheHistory() {
+    runScript(
+        TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4),
+        () -> {
+          sendLoad(3_000);
+          blockChangeReplies(60_000);
+          listHosts(Views.listHolders(getGroup())).subList(0, 2).forEach(SimulatedHost::crash);
+
+          simulation.waitUntilServing("the crashes", /* outage= */ false);
+
+          assertThat(listIncompleteCounts(listHosts(Views.listHolders(getGroup()))))
+              .containsExactlyInAnyOrder(0L, 0L, 1L, 1L);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostsBecomeReadyIfNoHostHasTheBlocks(boolean hasSilentHost) {
+    runScript(
+        TestCluster.newBuilder().setDomains(4, 1).setObjects(1, 4),
+        () -> {
+          sendLoad(3_000);
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          // A new copy computes no block from before its state.
+          for (SimulatedHost host : hosts) {
+            replaceDisk(host);
+            simulation.waitUntilServing("the loss of a disk", /* outage= */ false);
+          }
+          simulation
+              .cluster
+              .getNetwork()
+              .addFilter(
+                  (sender, _, channel, message) ->
+                      !(hasSilentHost && sender == 0 && hasChangeReply(channel, message)));
+          for (SimulatedHost host : hosts) {
+            host.crash();
+            host.getChangeDisk().files.erase();
+            host.restart();
+          }
+
+          simulation.runForMs(20_000);
+          assertThat(listIncompleteCounts(hosts.subList(1, 4)))
+              .containsOnly(hasSilentHost ? 1L : 0L);
+          simulation.waitUntilServing("the loss of the history", /* outage= */ false);
+
+          assertThat(listIncompleteCounts(hosts)).containsOnly(0L);
+        });
+  }
+
+  @Test
+  void aDamagedRunInsideASpanIsCopiedAgain() {
+    runScript(
+        TestCluster.newBuilder().setDomains(4, 1).setObjects(1, 4),
+        () -> {
+          sendLoad(10_000);
+          SimulatedHost host = simulation.cluster.getHost(0);
+          // The copy that follows the lost disk has no batch to compute the block from.
+          replaceDisk(host);
+          simulation.runForMs(20_000);
+          host.restart();
+          simulation.runForMs(12_000);
+          assertThat(host.getChangeDisk().files.flipBits(readMiddleBytes(host))).isOne();
+
+          host.restart();
+          simulation.runForMs(10_000);
+
+          readAllChangesFrom(List.of(host));
+        });
+  }
+
+  @Test
+  void noSnapshotPassesABlockWhoseWriteHasFailed() {
+    parameters.setRoundIntervalMs(10).setCheckpointIntervalMs(100);
+    runScript(
+        4,
+        () -> {
+          List<SimulatedHost> hosts = simulation.cluster.getHosts();
+          hosts.forEach(host -> host.getChangeDisk().files.setFull(true));
+          simulation.workload.startLoad(400);
+          simulation.runForMs(6_000);
+          hosts.forEach(host -> host.getChangeDisk().files.setFull(false));
+          hosts.forEach(SimulatedHost::restart);
           stopLoad();
           feed.readAllChanges(feed.createConsumer());
         });
@@ -194,6 +360,39 @@ class ChangeFeedTest {
           assertThat(consumer.isFinished()).isFalse();
           assertThat(consumer.getFailure().getReason()).isEqualTo(FeedException.Reason.TIMEOUT);
         });
+  }
+
+  private void readAllChangesFrom(List<SimulatedHost> hosts) {
+    for (SimulatedHost host : simulation.cluster.getHosts()) {
+      host.getChangeDisk().files.setFailsReads(!hosts.contains(host));
+    }
+    feed.readAllChanges(feed.createConsumer());
+  }
+
+  /** Makes the copying of the history as slow as that of a large one. */
+  private void blockChangeReplies(long durationMs) {
+    Scheduler scheduler = simulation.cluster.getScheduler();
+    long endMs = scheduler.getTimeMs() + durationMs;
+    simulation
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, _, channel, message) ->
+                scheduler.getTimeMs() >= endMs || !hasChangeReply(channel, message));
+  }
+
+  private static boolean hasChangeReply(Channel channel, ByteString message) {
+    return channel == Channel.TRANSFER
+        && Messages.parseTrusted(TransferMessage.parser(), message).getChangeRepliesCount() > 0;
+  }
+
+  private static byte[] readMiddleBytes(SimulatedHost host) {
+    String name = "0000000000000000.blocks";
+    try (StoreFiles files = host.getChangeDisk().openFiles()) {
+      return files.readBytes(name, files.listFiles().get(name) / 2, 200);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Group getGroup() {

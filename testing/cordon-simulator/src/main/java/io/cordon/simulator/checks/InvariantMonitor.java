@@ -151,6 +151,10 @@ public final class InvariantMonitor {
     return outcomes;
   }
 
+  public ChangeHistoryChecker createChangeHistoryChecker() {
+    return new ChangeHistoryChecker(cluster, histories, this::isCorrectDomain);
+  }
+
   public RecoveryChecker getRecoveryChecker() {
     return recovery;
   }

@@ -1,0 +1,88 @@
+package io.cordon.protocol;
+
+import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * One wait for the change history, by a host's readiness or by a command. An object's history is
+ * stored if f + 2 domains report it complete, so that two correct ones have it, or if no holder is
+ * copying it.
+ *
+ * <p>A hostile holder can claim to copy for ever. So holders that fall behind a schedule count as
+ * faulty, and the wait ignores those of up to f domains if another holder has finished.
+ */
+public final class ChangeHistoryWait {
+  /** The schedule starts this long after a holder's first report. */
+  private static final long GRACE_PERIOD_MS = Duration.ofMinutes(1).toMillis();
+
+  private static final long MAX_COPY_DURATION_MS = Duration.ofDays(1).toMillis();
+
+  private record Copy(int object, int host) {}
+
+  private record FirstReport(long timeMs, long missingMs) {}
+
+  private final Map<Copy, FirstReport> firstReports = new HashMap<>();
+  private long startTimeMs = Long.MAX_VALUE;
+
+  public static boolean hasEnoughCopies(Roster roster, Map<Integer, ReplicaStatus> copiesByHost) {
+    List<Integer> hosts =
+        listHosts(roster, copiesByHost, ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE);
+    return countDomains(roster, hosts) >= roster.getMaxFaulty() + 2;
+  }
+
+  /**
+   * Returns the hosts whose copying of {@code object}'s history has to be awaited.
+   *
+   * @param copiesByHost the untrusted reports of the hosts that stay
+   * @param nowMs a monotonic time
+   */
+  public List<Integer> listAwaitedHosts(
+      Roster roster, int object, Map<Integer, ReplicaStatus> copiesByHost, long nowMs) {
+    startTimeMs = Math.min(startTimeMs, nowMs);
+    List<Integer> copyingHosts =
+        listHosts(roster, copiesByHost, ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING);
+    boolean areAllLate = true;
+    for (int host : copyingHosts) {
+      long missingMs = Objects.requireNonNull(copiesByHost.get(host)).getMissingChangeMs();
+      areAllLate &= isLate(new Copy(object, host), Math.max(1, missingMs), nowMs);
+    }
+    boolean hasFinishedHost =
+        Stream.of(
+                ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE,
+                ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
+            .anyMatch(state -> !listHosts(roster, copiesByHost, state).isEmpty());
+    boolean areFaulty =
+        areAllLate
+            && hasFinishedHost
+            && countDomains(roster, copyingHosts) <= roster.getMaxFaulty();
+    return areFaulty || hasEnoughCopies(roster, copiesByHost) ? List.of() : copyingHosts;
+  }
+
+  /** On schedule, the missing interval shrinks linearly to 0 within the maximum duration. */
+  private boolean isLate(Copy copy, long missingMs, long nowMs) {
+    FirstReport first = firstReports.computeIfAbsent(copy, _ -> new FirstReport(nowMs, missingMs));
+    double dueFraction = (double) (nowMs - first.timeMs - GRACE_PERIOD_MS) / MAX_COPY_DURATION_MS;
+    return nowMs - startTimeMs > MAX_COPY_DURATION_MS
+        || (dueFraction > 0 && missingMs > first.missingMs * (1 - dueFraction));
+  }
+
+  private static List<Integer> listHosts(
+      Roster roster, Map<Integer, ReplicaStatus> copiesByHost, ChangeHistoryState state) {
+    return copiesByHost.entrySet().stream()
+        .filter(entry -> entry.getValue().getChangeHistory() == state)
+        .map(Map.Entry::getKey)
+        .filter(roster::isActiveHost)
+        .sorted()
+        .toList();
+  }
+
+  private static long countDomains(Roster roster, List<Integer> hosts) {
+    return hosts.stream().map(roster::getDomainOf).distinct().count();
+  }
+}

@@ -1,0 +1,135 @@
+package io.cordon.replica.changes;
+
+import io.cordon.protocol.ChangeHistoryWait;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.proto.ChangeStatus;
+import io.cordon.replica.proto.TransferMessage;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Finds out for a host that has started whether the history that it may have lost is stored again.
+ * The copies that replace its own can be on any host, so it asks the holders.
+ */
+final class ChangeStatusPoller {
+  private static final long REQUEST_INTERVAL_MS = 2_000;
+  private static final int MAX_REQUESTS_PER_CALL = 32;
+
+  /** A holder that has ignored this many requests is faulty, and about to be replaced. */
+  private static final int MAX_UNANSWERED_REQUESTS = 4;
+
+  private static final class Peer {
+    final Map<Integer, ReplicaStatus> copiesByObject = new HashMap<>();
+    int requestCount;
+    long nextRequestMs = Long.MIN_VALUE;
+    boolean expectsReply;
+  }
+
+  private final ReplicaContext context;
+  private final ChangeHistoryWait wait = new ChangeHistoryWait();
+  private final Map<Integer, Peer> peersByHost = new HashMap<>();
+  private final BitSet storedObjects = new BitSet();
+
+  ChangeStatusPoller(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Returns the hosts of the object's members and candidates. */
+  static List<Integer> listPlacedHosts(ReplicaContext context, int object) {
+    Group group = context.clusterState.getGroup(object);
+    return Stream.concat(
+            group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+        .map(Member::getHost)
+        .toList();
+  }
+
+  void acceptStatus(int host, ChangeStatus status) {
+    if (peersByHost.get(host) instanceof Peer peer && peer.expectsReply) {
+      peer.expectsReply = false;
+      peer.copiesByObject.clear();
+      status.getCopiesList().stream()
+          .limit(context.cluster.getObjectCount())
+          .forEach(copy -> peer.copiesByObject.put(copy.getObject(), trimStatus(copy)));
+    }
+  }
+
+  private static ReplicaStatus trimStatus(ReplicaStatus copy) {
+    return ReplicaStatus.newBuilder()
+        .setChangeHistoryValue(copy.getChangeHistoryValue())
+        .setMissingChangeMs(copy.getMissingChangeMs())
+        .build();
+  }
+
+  /**
+   * Returns the objects to wait for, and asks their holders. After a lost disk, those can be all
+   * objects, and the host completes its own copies in any case. Otherwise they are among those that
+   * the host is copying.
+   */
+  BitSet findAwaitedObjects(Map<Integer, ReplicaStatus> localCopiesByObject, boolean isDiskLost) {
+    BitSet awaitedObjects = new BitSet();
+    BitSet awaitedHosts = new BitSet();
+    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+      ReplicaStatus local =
+          localCopiesByObject.getOrDefault(object, ReplicaStatus.getDefaultInstance());
+      boolean isCopying =
+          local.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING;
+      if (isCopying && isDiskLost) {
+        awaitedObjects.set(object);
+      } else if ((isCopying || isDiskLost) && !storedObjects.get(object)) {
+        if (isStored(object, local)) {
+          storedObjects.set(object);
+        } else {
+          awaitedObjects.set(object);
+          listPlacedHosts(context, object).forEach(awaitedHosts::set);
+        }
+      }
+    }
+    awaitedHosts.clear(context.localHost);
+    awaitedHosts.stream()
+        .filter(host -> getPeer(host).nextRequestMs <= context.getNowMs())
+        .boxed()
+        .sorted(Comparator.comparingLong(host -> getPeer(host).nextRequestMs))
+        .limit(MAX_REQUESTS_PER_CALL)
+        .forEach(this::sendRequest);
+    return awaitedObjects;
+  }
+
+  private boolean isStored(int object, ReplicaStatus local) {
+    Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, local));
+    boolean lacksAnswer = false;
+    for (int host : listPlacedHosts(context, object)) {
+      if (getPeer(host).copiesByObject.get(object) instanceof ReplicaStatus copy) {
+        copiesByHost.put(host, copy);
+      } else if (host != context.localHost) {
+        lacksAnswer |= getPeer(host).requestCount <= MAX_UNANSWERED_REQUESTS;
+      }
+    }
+    Roster roster = context.clusterState.getRoster();
+    return context.clusterState.getHead(object).getHeight() == 0
+        || (lacksAnswer
+            ? ChangeHistoryWait.hasEnoughCopies(roster, copiesByHost)
+            : wait.listAwaitedHosts(roster, object, copiesByHost, context.getNowMs()).isEmpty());
+  }
+
+  private void sendRequest(int host) {
+    Peer peer = getPeer(host);
+    peer.requestCount++;
+    peer.nextRequestMs = context.getNowMs() + REQUEST_INTERVAL_MS;
+    peer.expectsReply = true;
+    context.outbox.sendTransfer(host, TransferMessage.newBuilder().setRequestsChangeStatus(true));
+  }
+
+  private Peer getPeer(int host) {
+    return peersByHost.computeIfAbsent(host, _ -> new Peer());
+  }
+}
