@@ -77,6 +77,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Ranking load from hosts that may lie](top.md)
 - [Keys and the gateway's defaults](access-defaults.md)
 - [The change feed](change-feed.md)
+- [The change history as confirmed data](change-history-durability.md)
 - [How prescriptions and claims are stored](prescription-records.md)
 - [Undo by compensation](undo.md)
 - [Service revisions, retention and history](service-revisions.md)
