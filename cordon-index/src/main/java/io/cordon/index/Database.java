@@ -38,7 +38,7 @@ public final class Database implements Closeable {
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
 
   private Database(Connection connection, DatabaseAddress address, boolean readOnly)
-      throws SQLException {
+      throws SQLException, IOException {
     this.connection = connection;
     name = address.name();
     isPostgres = address.isPostgres();
@@ -93,6 +93,15 @@ public final class Database implements Closeable {
     } catch (SQLException e) {
       throw describeFailure(e);
     }
+  }
+
+  /** Runs statements whose duration grows with the tables, without PostgreSQL's reply timeout. */
+  <T> T runWithoutTimeout(Work<T> work) throws SQLException, IOException {
+    int timeoutMs = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(Runnable::run, 0);
+    T result = work.run();
+    connection.setNetworkTimeout(Runnable::run, timeoutMs);
+    return result;
   }
 
   /** The first exception of a batch quotes the statement, and the next one has the cause. */

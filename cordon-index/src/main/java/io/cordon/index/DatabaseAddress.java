@@ -9,11 +9,13 @@ import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
 
 /**
  * The JDBC form of {@code --database}.
@@ -22,20 +24,39 @@ import org.sqlite.SQLiteConfig;
  */
 record DatabaseAddress(String jdbcUrl, Properties properties, String name, boolean isPostgres) {
   private static final Pattern URL_START =
-      Pattern.compile("jdbc:|[a-z0-9+]+://|.*password=", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "jdbc:|[a-z0-9+]+://|.*password=|(.*[\\s;])?(host|hostaddr|port|dbname|database|server|service|user|sslmode)\\s*=",
+          Pattern.CASE_INSENSITIVE);
   private static final Pattern POSTGRES_URL =
       Pattern.compile(
           "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<host>[^/?@]+)(?<path>/[^?@]*)?(?:\\?(?<query>.*))?",
           Pattern.CASE_INSENSITIVE);
 
+  private static final int STATEMENT_TIMEOUT_SECONDS = 60;
+
+  /** A search reads one snapshot. */
+  private static final String READER_SETTINGS =
+      "-c default_transaction_isolation=repeatable\\ read";
+
+  /**
+   * Cached plans must not assume that tables stay small, and the feed repeats any transaction that
+   * a crash undoes. The server ends the session of a lost machine within 30 s, which releases its
+   * locks.
+   */
+  private static final String WRITER_SETTINGS =
+      "-c enable_seqscan=off -c jit=off -c synchronous_commit=off -c lock_timeout=45s"
+          + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
+          + " -c tcp_user_timeout=30000";
+
   /** Creates a missing SQLite file, for its owner only, unless {@code readOnly}. */
   static DatabaseAddress resolveLocation(String location, boolean readOnly) throws IOException {
     return URL_START.matcher(location.strip()).lookingAt()
-        ? parsePostgresUrl(location.strip(), readOnly)
+        ? parsePostgresUrl(location.strip(), readOnly, System.getenv())
         : prepareSqliteFile(Path.of(location), readOnly);
   }
 
-  private static DatabaseAddress parsePostgresUrl(String location, boolean readOnly) {
+  static DatabaseAddress parsePostgresUrl(
+      String location, boolean readOnly, Map<String, String> environment) {
     Matcher url = POSTGRES_URL.matcher(location);
     if (!url.matches()) {
       throw new IllegalArgumentException(
@@ -47,16 +68,10 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
     properties.setProperty("tcpKeepAlive", "true");
     // The details of an error quote rows, which are patient data.
     properties.setProperty("logServerErrorDetail", "false");
-    // A search reads one snapshot. The writer's cached plans must not assume that tables stay
-    // small, and the feed repeats any transaction that a crash undoes.
-    properties.setProperty(
-        "options",
-        readOnly
-            ? "-c default_transaction_isolation=repeatable\\ read"
-            : "-c enable_seqscan=off -c jit=off -c synchronous_commit=off");
-    if (System.getenv("PGPASSWORD") instanceof String password) {
-      properties.setProperty("password", password);
+    if (!readOnly) {
+      properties.setProperty("socketTimeout", Integer.toString(STATEMENT_TIMEOUT_SECONDS));
     }
+    PostgresOptions.applyEnvironment(properties, environment);
     for (String key : List.of("user", "password")) {
       if (url.group(key) instanceof String value) {
         properties.setProperty(key, decodeComponent(value));
@@ -64,8 +79,16 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
     }
     for (String option : Objects.requireNonNullElse(url.group("query"), "").split("&", -1)) {
       String[] parts = option.split("=", 2);
-      properties.setProperty(parts[0], parts.length == 2 ? decodeComponent(parts[1]) : "");
+      if (!option.isEmpty()) {
+        PostgresOptions.setOption(
+            properties, parts[0], parts.length == 2 ? decodeComponent(parts[1]) : "");
+      }
     }
+    properties.setProperty(
+        "options",
+        (readOnly ? READER_SETTINGS : WRITER_SETTINGS)
+            + " "
+            + properties.getProperty("options", ""));
     String name =
         "postgresql://" + url.group("host") + Objects.requireNonNullElse(url.group("path"), "/");
     return new DatabaseAddress("jdbc:" + name, properties, name, /* isPostgres= */ true);
@@ -85,6 +108,8 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
     }
     SQLiteConfig config = new SQLiteConfig();
     config.setReadOnly(readOnly);
+    // SQLite would create a file that has been deleted since, with the permissions of the umask.
+    config.resetOpenMode(SQLiteOpenMode.CREATE);
     config.setBusyTimeout(30_000);
     config.setGetGeneratedKeys(false);
     if (!readOnly) {

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class IndexWriter {
+  /** A lowered retention can delete so many prescriptions that no timeout would suffice. */
+  private static final int MAX_TIMED_DELETIONS = 1_000;
 
   /** Returns a client's name. */
   public interface ClientNames {
@@ -100,7 +102,14 @@ public final class IndexWriter {
     }
     commitTransaction(
         () -> {
-          Schema.createIndexes(database, new ProgressTimer(progress));
+          if (!database.hasRelation("prescriptions_by_id")) {
+            database.runWithoutTimeout(
+                () -> {
+                  Schema.createIndexes(database, new ProgressTimer(progress));
+                  return getCursor();
+                });
+          }
+          Schema.setReplicaIdentities(database);
           return getCursor();
         });
   }
@@ -123,10 +132,11 @@ public final class IndexWriter {
     progress.accept("Replacing %d objects from %s.".formatted(objects.size(), backups.directory()));
     commitTransaction(
         () -> {
-          deletePrescriptions(
+          String condition =
               objects.stream()
                   .map(String::valueOf)
-                  .collect(Collectors.joining(", ", "object IN (", ")")));
+                  .collect(Collectors.joining(", ", "object IN (", ")"));
+          database.runWithoutTimeout(() -> deleteRows(condition));
           List<ObjectCursor> cursors = new ArrayList<>(getCursor().objects());
           objects.forEach(object -> cursors.set(object, IndexState.NOT_LOADED));
           return new FeedCursor(cluster.getClusterId(), cursors);
@@ -163,7 +173,7 @@ public final class IndexWriter {
           new ChangeApplier(database).applyBlocks(blocks);
           Map<Long, Long> reached = horizonsMs.headMap(page.cursor().getWatermarkMs(), true);
           if (!reached.isEmpty()) {
-            deletePrescriptions("expires_at_ms <= ?", Collections.max(reached.values()));
+            deleteExpiredRows(Collections.max(reached.values()));
             reached.clear();
           }
           return page.cursor();
@@ -213,13 +223,24 @@ public final class IndexWriter {
             });
   }
 
-  private void deletePrescriptions(String condition, Object... values) throws SQLException {
+  private void deleteExpiredRows(long horizonMs) throws SQLException, IOException {
+    String condition = "expires_at_ms <= ?";
+    String probe =
+        "SELECT 1 FROM prescriptions WHERE " + condition + " LIMIT 1 OFFSET " + MAX_TIMED_DELETIONS;
+    if (database.queryRows(probe, horizonMs).isEmpty()) {
+      deleteRows(condition, horizonMs);
+    } else {
+      database.runWithoutTimeout(() -> deleteRows(condition, horizonMs));
+    }
+  }
+
+  private int deleteRows(String condition, Object... values) throws SQLException {
     database.executeUpdate(
         "DELETE FROM claims WHERE prescription_id IN (SELECT prescription_id FROM prescriptions WHERE "
             + condition
             + ")",
         values);
-    database.executeUpdate("DELETE FROM prescriptions WHERE " + condition, values);
+    return database.executeUpdate("DELETE FROM prescriptions WHERE " + condition, values);
   }
 
   private static void insertClients(Database database, Collection<Client> clients)

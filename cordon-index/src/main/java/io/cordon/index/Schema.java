@@ -67,15 +67,30 @@ final class Schema {
 
   /** Follows the first load of a backup, because sorting once is faster than random insertions. */
   static void createIndexes(Database database, ProgressTimer progress) throws SQLException {
-    if (database.hasRelation("prescriptions_by_id")) {
-      return;
-    }
     for (String index : INDEXES) {
       progress.reportIfDue(() -> "Sorting: CREATE " + index);
       database.executeUpdate("CREATE " + index);
     }
     if (database.isPostgres()) {
       database.executeUpdate("ANALYZE prescriptions, claims, clients");
+    }
+  }
+
+  /** A table of a PostgreSQL publication accepts updates and deletions only if it names its key. */
+  static void setReplicaIdentities(Database database) throws SQLException {
+    if (database.isPostgres()) {
+      setReplicaIdentity(database, "prescriptions", "prescriptions_by_id");
+      setReplicaIdentity(database, "claims", "claims_by_prescription");
+    }
+  }
+
+  /** Only an owner may alter the table, and an identity that one has chosen stays. */
+  private static void setReplicaIdentity(Database database, String table, String index)
+      throws SQLException {
+    String query =
+        "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE')";
+    if (!database.queryRows(query, table).isEmpty()) {
+      database.executeUpdate("ALTER TABLE " + table + " REPLICA IDENTITY USING INDEX " + index);
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.cordon.index;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -17,12 +19,14 @@ final class WalCheckpointer implements AutoCloseable {
   private static final int MAX_WAL_PAGES = 200_000;
 
   private final DatabaseAddress address;
+  private final Object fileKey;
   private final BackgroundTask background = new BackgroundTask();
   private long lastStartNs = System.nanoTime();
   private volatile int walPageCount;
 
-  WalCheckpointer(DatabaseAddress address) {
+  WalCheckpointer(DatabaseAddress address) throws IOException {
     this.address = address;
+    fileKey = readFileKey();
   }
 
   /** Call it after each commit. */
@@ -45,7 +49,14 @@ final class WalCheckpointer implements AutoCloseable {
     background.close();
   }
 
+  private Object readFileKey() throws IOException {
+    return Files.getAttribute(Path.of(address.name()), "fileKey");
+  }
+
   private void runCheckpoint() throws IOException {
+    if (!Files.exists(Path.of(address.name())) || !readFileKey().equals(fileKey)) {
+      throw new IOException(address.name() + " has been deleted or replaced");
+    }
     try (Connection connection =
             DriverManager.getConnection(address.jdbcUrl(), address.properties());
         Statement statement = connection.createStatement();
