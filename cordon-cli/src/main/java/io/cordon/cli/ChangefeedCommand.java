@@ -5,9 +5,11 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.changefeed.ChangeFeed;
 import io.cordon.client.changefeed.FeedCursor;
+import io.cordon.client.changefeed.FeedException;
 import io.cordon.operations.feed.ChangeDecoder;
 import io.cordon.operations.feed.ChangeOutput;
 import io.cordon.operations.feed.FeedPrinter;
+import io.cordon.operations.feed.FeedStart;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.files.FileChecks;
 import java.io.IOException;
@@ -95,15 +97,28 @@ final class ChangefeedCommand implements Callable<Integer> {
           ChangeOutput output =
               new ChangeOutput(writer, writer instanceof StandardOutputWriter, cursorFile)) {
         printer.printFeed(feed, start, output, followOptions.follow);
+      } catch (FeedException e) {
+        throw e.isCursorUnusable() && cursorFile != null
+            ? new IOException(
+                "%s. The position in %s takes precedence over --backup; delete that file to abandon it"
+                    .formatted(e.getMessage(), cursorFile),
+                e)
+            : e;
       }
     }
     return CordonCommand.EXIT_SUCCESS;
   }
 
   private FeedCursor findStart(ClusterIdentity cluster) throws IOException {
-    if (cursorFile != null && FileChecks.isPresent(cursorFile)) {
-      return ChangeOutput.readCursor(cluster, cursorFile);
+    if (cursorFile == null || !FileChecks.isPresent(cursorFile)) {
+      return readRequestedStart(cluster);
     }
+    FeedCursor stored = ChangeOutput.readCursor(cluster, cursorFile);
+    return FeedStart.resumeCursor(
+        stored, FeedStart.hasUnreadObject(stored) ? readRequestedStart(cluster) : stored, sinceMs);
+  }
+
+  private FeedCursor readRequestedStart(ClusterIdentity cluster) throws IOException {
     if (backupDirectory == null) {
       return FeedCursor.createAfterTime(cluster, sinceMs - 1);
     }

@@ -7,6 +7,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.JsonFiles;
 import io.cordon.protocol.proto.FeedCursorRecord;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * all lines, and so repeat none.
  */
 public final class ChangeOutput implements AutoCloseable {
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
   private static final long MAX_CURSOR_BYTES = 4 << 20;
   private static final long SHUTDOWN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
 
@@ -47,14 +50,20 @@ public final class ChangeOutput implements AutoCloseable {
   public ChangeOutput(PrintWriter output, boolean isStandardOutput, @Nullable Path cursorFile)
       throws IOException {
     int fileType =
-        isStandardOutput && cursorFile != null
-            ? (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK
+        isStandardOutput
+            ? (int) Files.getAttribute(STANDARD_OUTPUT, "unix:mode") & FILE_TYPE_MASK
             : 0;
+    if (fileType == REGULAR_TYPE) {
+      PartialLine.repairFile(
+          STANDARD_OUTPUT,
+          new FileOutputStream(FileDescriptor.out).getChannel(),
+          cursorFile != null && Files.exists(cursorFile));
+    }
     sink =
-        fileType == FIFO_TYPE || fileType == SOCKET_TYPE
+        cursorFile != null && (fileType == FIFO_TYPE || fileType == SOCKET_TYPE)
             ? new PipeSink(
                 output, new StandardOutputPipe(fileType == SOCKET_TYPE), System::nanoTime)
-            : new DirectSink(output, fileType == REGULAR_TYPE);
+            : new DirectSink(output, cursorFile != null && fileType == REGULAR_TYPE);
     this.cursorFile = cursorFile;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
