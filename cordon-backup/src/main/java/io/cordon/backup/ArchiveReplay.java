@@ -18,9 +18,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -41,6 +43,7 @@ public final class ArchiveReplay implements RestoreSource {
   private final Consumer<String> progress;
   private final Map<Integer, Partition> partitions = new HashMap<>();
   private final Map<ServiceVersion, Service> services = new ConcurrentHashMap<>();
+  private final Set<Integer> writerIds = new HashSet<>();
   private ChangeBlock latestBlock = ChangeBlock.getDefaultInstance();
 
   /** Without {@code untilMs}, each of {@code objects} gets all of its proven changes. */
@@ -91,16 +94,23 @@ public final class ArchiveReplay implements RestoreSource {
     Configuration saved = new Configuration(backups.readNewestSnapshot());
     Configuration archived = new Configuration(end.snapshot());
     Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
-    Configuration base = newest.logTimeMs() <= untilMs.orElse(Long.MAX_VALUE) ? newest : saved;
+    long limitMs = untilMs.orElse(Long.MAX_VALUE);
+    Configuration base =
+        newest.newestSnapshot().reader().getConfigChangeTimeMs() <= limitMs ? newest : saved;
     ExecutionConfig.Builder config = base.config().toBuilder();
-    if (latestBlock.getLogTimeMs() > base.logTimeMs()
-        && !latestBlock.getService().equals(config.getService())) {
-      config.setService(latestBlock.getService()).setMinHorizonMs(latestBlock.getHorizonMs());
+    if (latestBlock.getLogTimeMs() > base.logTimeMs()) {
+      // The retention can have been lower in between, and an idle object does not record that.
+      config
+          .setService(latestBlock.getService())
+          .setMinHorizonMs(Math.max(config.getMinHorizonMs(), latestBlock.getHorizonMs()));
     }
     return new Configuration(
         newest.newestSnapshot(),
         config.build(),
-        Math.max(base.logTimeMs(), Math.max(getEndTimeMs(), latestBlock.getLogTimeMs())));
+        Math.max(
+            Math.max(saved.logTimeMs(), Math.min(base.logTimeMs(), limitMs)),
+            Math.max(getEndTimeMs(), latestBlock.getLogTimeMs())),
+        Set.copyOf(writerIds));
   }
 
   @Override
@@ -149,6 +159,7 @@ public final class ArchiveReplay implements RestoreSource {
   }
 
   private void partitionBlock(ChangeBlock block, Path scratchDirectory) throws IOException {
+    block.getChangesList().forEach(change -> writerIds.add(change.getRequest().getClient()));
     if (block.getLogTimeMs() > untilMs.orElse(Long.MAX_VALUE)) {
       return;
     }

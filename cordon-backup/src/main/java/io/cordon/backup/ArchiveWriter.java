@@ -68,7 +68,10 @@ public final class ArchiveWriter {
       throws IOException, InterruptedException {
     try (ArchiveLock lock = new ArchiveLock(files.directory())) {
       FeedCursor cursor = findStart(backups, sinceMs);
-      manifest.setFormatVersion(ArchiveFiles.FORMAT_VERSION).setCursor(cursor.toRecord());
+      manifest
+          .setFormatVersion(ArchiveFiles.FORMAT_VERSION)
+          .setCursor(cursor.toRecord())
+          .setEncrypted(encryption.isEnabled());
       RetriedCalls calls = new RetriedCalls(options.timeoutMs(), progress);
       ProgressTimer timer = new ProgressTimer(progress);
       try (ChangeFeed feed = ChangeFeed.open(client, key, cursor, options)) {
@@ -106,8 +109,11 @@ public final class ArchiveWriter {
     }
     manifest.mergeFrom(files.readManifest());
     Path lastFile = files.getSegmentFile(manifest.getSegmentCount());
-    if (lastFile.toString().endsWith(Encryption.FILE_SUFFIX) && !encryption.isEnabled()) {
-      throw new InvalidFileException(lastFile, "is encrypted, so the archive needs --encrypt-to");
+    // The manifests of release 0.4.0 do not record the encryption.
+    if ((manifest.getEncrypted() || lastFile.toString().endsWith(Encryption.FILE_SUFFIX))
+        && !encryption.isEnabled()) {
+      throw new InvalidFileException(
+          files.directory(), "is encrypted, so the archive needs --encrypt-to");
     }
     return files.decodeCursor(files.getManifestFile(), manifest.getCursor());
   }
@@ -186,12 +192,8 @@ public final class ArchiveWriter {
         && !state.getGlobalState().getExclusionAlarm()) {
       return provenState;
     }
-    BackupHosts hosts = new ConnectedHosts(client, key, state);
-    CertifiedSnapshot snapshot =
-        new HedgedCalls(hosts::getReceivedBytes)
-            .callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot)
-            .getValue();
-    manifest.setStateProof(snapshot.proof().toByteString());
+    manifest.setStateProof(
+        ConnectedHosts.fetchSnapshotSince(client, key, state).proof().toByteString());
     return state;
   }
 }

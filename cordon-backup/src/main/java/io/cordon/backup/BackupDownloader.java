@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class BackupDownloader {
   private final Consumer<String> progress;
   private final HedgedCalls calls;
   private final Set<Integer> incompleteObjects = new TreeSet<>();
+  private final Set<Integer> comparedHosts = new HashSet<>();
   private @Nullable CertifiedSnapshot newestSnapshot;
   private long newestSnapshotNs;
 
@@ -146,21 +148,45 @@ public final class BackupDownloader {
   }
 
   private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InterruptedException {
-    CertifiedSnapshot fetched =
-        calls.callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot).getValue();
+    CertifiedSnapshot snapshot =
+        keepNewestSnapshot(
+            calls.callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot).getValue());
+    long height = snapshot.reader().getSettledCheckpoint(object).getHeight();
+    if (!options.allowsStale() && height < hosts.getOrderedHeight(object)) {
+      throw new IOException(
+          "its settled checkpoint is at height %d, expected at least %d; --allow-stale accepts it"
+              .formatted(height, hosts.getOrderedHeight(object)));
+    }
+    return snapshot;
+  }
+
+  private CertifiedSnapshot keepNewestSnapshot(CertifiedSnapshot fetched) {
     if (newestSnapshot == null
         || fetched.getStatement().getCommitIndex()
             > newestSnapshot.getStatement().getCommitIndex()) {
       newestSnapshot = fetched;
       newestSnapshotNs = System.nanoTime();
     }
-    long height = newestSnapshot.reader().getSettledCheckpoint(object).getHeight();
-    if (!options.allowsStale() && height < hosts.getOrderedHeight(object)) {
-      throw new IOException(
-          "its settled checkpoint is at height %d, expected at least %d; --allow-stale accepts it"
-              .formatted(height, hosts.getOrderedHeight(object)));
-    }
     return newestSnapshot;
+  }
+
+  /**
+   * The surviving standbys can be older than an uncertified state, which must be restored with the
+   * clients and the service under which it was executed. Each of {@code holders} is asked for its
+   * own cluster state once in a backup.
+   */
+  private CertifiedSnapshot compareSnapshots(CertifiedSnapshot snapshot, Set<Integer> holders)
+      throws InterruptedException {
+    List<Integer> unasked = holders.stream().filter(comparedHosts::add).toList();
+    HolderSnapshots replies = HolderSnapshots.fetchAll(hosts, calls, unasked, options.timeoutMs());
+    Roster roster = new Roster(snapshot.reader().getMembership());
+    for (int host : replies.failedHosts()) {
+      progress.accept(
+          "warning: host %s supplies no cluster state, so its copies may be newer than the saved clients and service"
+              .formatted(roster.getHost(host).getName()));
+    }
+    replies.snapshots().forEach(this::keepNewestSnapshot);
+    return keepNewestSnapshot(snapshot);
   }
 
   private ObjectBackup downloadBestOffer(CertifiedSnapshot snapshot, int object, String reason)
@@ -179,6 +205,16 @@ public final class BackupDownloader {
       throw new IOException("no host that answered has a copy; " + reason);
     }
     RankedOffer best = offers.getFirst();
+    if (options.allowsStale()
+        && (!options.sourceNames().isEmpty() || !best.offer().equals(settled))) {
+      CertifiedSnapshot newest =
+          compareSnapshots(
+              snapshot,
+              options.sourceNames().isEmpty() ? Set.copyOf(best.hosts()) : offersByHost.keySet());
+      if (!newest.equals(snapshot)) {
+        return downloadBestOffer(newest, object, reason);
+      }
+    }
     UncertifiedState uncertified = null;
     if (!best.offer().equals(settled)) {
       if (!options.allowsStale()) {

@@ -6,6 +6,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.setup.ClusterSpec;
 import io.cordon.setup.GenesisBuilder;
@@ -15,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -145,8 +148,15 @@ public record ClusterRestorer(
         .collectKeys()
         .applyToSpec(spec, hasNewOperators);
     spec.setStartTime(saved.logTimeMs(), System.currentTimeMillis());
-    spec.setRestoredClients(saved.newestSnapshot().listClients(genesis))
-        .setService(service.withCurrentRevision());
+    NavigableMap<Integer, Client> clients = saved.newestSnapshot().listClients(genesis);
+    for (int id : new TreeSet<>(saved.writerIds())) {
+      if (clients.putIfAbsent(id, Client.newBuilder().setId(id).setRevoked(true).build()) == null) {
+        progress.accept(
+            "warning: the archive has writes of client %d, but ends before it could save that client's key; the id is revoked"
+                .formatted(id));
+      }
+    }
+    spec.setRestoredClients(clients).setService(service.withCurrentRevision());
     progress.accept(
         "The clients and the service are those of the backup, not of the spec; existing client keys stay valid.");
   }

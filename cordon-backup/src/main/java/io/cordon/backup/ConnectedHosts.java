@@ -69,11 +69,21 @@ public final class ConnectedHosts implements BackupHosts {
   }
 
   /** Accepts no cluster state before {@code start}. */
-  ConnectedHosts(CordonClient client, ClientKey key, VerifiedState start) {
+  private ConnectedHosts(CordonClient client, ClientKey key, VerifiedState start) {
     this.client = client;
     this.calls = client.getMaintenanceCalls();
     this.key = key;
     this.start = createStart(start);
+  }
+
+  /** Returns a cluster state that is no older than {@code start}. The changefeed role suffices. */
+  public static CertifiedSnapshot fetchSnapshotSince(
+      CordonClient client, ClientKey key, VerifiedState start)
+      throws IOException, InterruptedException {
+    BackupHosts hosts = new ConnectedHosts(client, key, start);
+    return new HedgedCalls(hosts::getReceivedBytes)
+        .callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot)
+        .getValue();
   }
 
   private Start createStart(VerifiedState state) {

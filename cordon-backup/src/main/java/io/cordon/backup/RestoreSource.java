@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.ExecutionConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** The data of a restore: a backup, alone or with the changes of an archive. */
 public interface RestoreSource extends Closeable {
@@ -21,10 +22,20 @@ public interface RestoreSource extends Closeable {
    *
    * @param newestSnapshot has the clients and the keys
    * @param config has the service and the horizon that were in force at {@code logTimeMs}
+   * @param writerIds the clients of an archive's changes, which can be newer than {@code
+   *     newestSnapshot}
    */
-  record Configuration(CertifiedSnapshot newestSnapshot, ExecutionConfig config, long logTimeMs) {
+  record Configuration(
+      CertifiedSnapshot newestSnapshot,
+      ExecutionConfig config,
+      long logTimeMs,
+      Set<Integer> writerIds) {
     Configuration(CertifiedSnapshot snapshot) {
-      this(snapshot, snapshot.reader().getConfig(), snapshot.getStatement().getLogTimeMs());
+      this(
+          snapshot,
+          snapshot.reader().getConfig(),
+          snapshot.getStatement().getLogTimeMs(),
+          Set.of());
     }
   }
 

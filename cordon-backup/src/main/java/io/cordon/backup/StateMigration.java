@@ -1,11 +1,15 @@
 package io.cordon.backup;
 
+import com.google.protobuf.ByteString;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceEntries;
+import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.prescriptions.ExpiryMigration;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.setup.ServiceSpec;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Converts a saved state to the current revision of the built-in service. */
 public final class StateMigration {
@@ -33,9 +37,24 @@ public final class StateMigration {
     boolean changesRevision = service.version().getRevision() == 0;
     ServiceEntries entries = new ServiceEntries(state, logTimeMs, service.findRetentionMs());
     ExpiryMigration migration = new ExpiryMigration();
-    entries.visitEntries(entry -> migration.addValue(entry.value()));
+    Map<ByteString, Long> indexExpiriesMs = new HashMap<>();
+    entries.visitEntries(
+        entry -> {
+          for (byte[] key : ExpiryMigration.listIndexKeys(entry.value())) {
+            indexExpiriesMs.put(HashedEntry.hashKey(key), entry.expiresAtMs());
+          }
+        });
+    entries.visitEntries(
+        entry -> {
+          if (!indexExpiriesMs.containsKey(entry.keyHash())) {
+            migration.addValue(entry.value());
+          }
+        });
     return entries.replaceExpiries(
         entry -> {
+          if (indexExpiriesMs.get(entry.keyHash()) instanceof Long prescriptionExpiryMs) {
+            return prescriptionExpiryMs;
+          }
           long expiryMs = migration.findExpiryMs(entry.value()).orElse(entry.expiresAtMs());
           return changesRevision ? expiryMs : Math.max(expiryMs, entry.expiresAtMs());
         },

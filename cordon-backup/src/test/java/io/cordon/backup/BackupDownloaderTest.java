@@ -49,6 +49,8 @@ class BackupDownloaderTest {
   private volatile int loadingAnswerCount;
 
   private volatile CertifiedSnapshot snapshot = createSnapshot(SETTLED_HEIGHT);
+  private final Map<Integer, CertifiedSnapshot> snapshotsByHost = new HashMap<>();
+  private List<Integer> standbys = HOSTS;
   private long timeoutMs;
   private volatile long blockedCopyHeight;
 
@@ -127,6 +129,20 @@ class BackupDownloaderTest {
     storeStates(newestHost, SETTLED_HEIGHT, 20, 25);
     assertThat(downloadObject(true, "d00-h00", "d01-h00", "d02-h00", "d06-h00").getHeight())
         .isEqualTo(25);
+  }
+
+  @Test
+  void anUncertifiedStateIsSavedWithTheNewestClusterStateOfItsHosts() throws Exception {
+    standbys = List.of(1);
+    CertifiedSnapshot newest = createSnapshot(20);
+    snapshotsByHost.put(0, newest);
+    storeStates(0, 25);
+    assertThat(downloadObject(true).snapshot()).isSameAs(newest);
+
+    storeStates(1, SETTLED_HEIGHT);
+    ObjectBackup backup = downloadObject(true, "d00-h00", "d01-h00");
+    assertThat(backup.snapshot()).isSameAs(newest);
+    assertThat(backup.getHeight()).isEqualTo(25);
   }
 
   @Test
@@ -283,7 +299,7 @@ class BackupDownloaderTest {
 
     @Override
     public List<Integer> shuffleStandbys() {
-      return HOSTS;
+      return standbys;
     }
 
     @Override
@@ -294,7 +310,7 @@ class BackupDownloaderTest {
     @Override
     public CertifiedSnapshot fetchSnapshot(int host) throws IOException {
       fetchStates(host);
-      return snapshot;
+      return snapshotsByHost.getOrDefault(host, snapshot);
     }
 
     @Override

@@ -94,6 +94,22 @@ class StateMigrationTest {
     assertThat(authorizeClaim("REVERSED")).containsEntry("status", "APPROVED");
   }
 
+  /** The id's bytes are the remaining fields of a prescription that expires much later. */
+  @Test
+  void aClaimIdThatReadsAsAPrescriptionChangesNoExpiry() {
+    upgradeState(1);
+    service = createService(PrescriptionService.REVISION, 1);
+    for (int index = 1; index <= 51; index++) {
+      executeRequest(
+          "reverse",
+          Map.of(
+              "pharmacy", 1, "claim_id", index == 50 ? "\1X22222üüüz\0" + "2222" : "C-" + index));
+    }
+    assertThat(executeRequest("history", Map.of())).containsEntry("page_count", 2);
+    ByteString root = state.getRoot();
+    assertThat(StateMigration.migrateState(state, service, logTimeMs).getRoot()).isEqualTo(root);
+  }
+
   @Test
   void theIndexOfAHistoryWithSeveralPagesIsUnchangedAndExportable() {
     upgradeState(1);

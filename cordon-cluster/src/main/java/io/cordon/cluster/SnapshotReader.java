@@ -60,6 +60,11 @@ public final class SnapshotReader {
     return record.getConfigsList().getLast();
   }
 
+  /** Returns the log time since which {@link #getConfig} is in force. */
+  public long getConfigChangeTimeMs() {
+    return record.getProgress().getLastConfigChangeLogTimeMs();
+  }
+
   public Membership getMembership() {
     return record.getMembership();
   }

@@ -1,6 +1,8 @@
 package io.cordon.index;
 
 import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.CertifiedSnapshot;
+import io.cordon.backup.ConnectedHosts;
 import io.cordon.backup.FeedSummary;
 import io.cordon.backup.ProgressTimer;
 import io.cordon.backup.RetriedCalls;
@@ -29,6 +31,9 @@ public final class Indexer {
   private final FeedOptions options;
   private final Consumer<String> progress;
   private long changeCount;
+
+  /** The operator changes up to this one are reflected in the writer's horizons. */
+  private long operatorSequence;
 
   public Indexer(
       CordonClient client, ClientKey key, FeedOptions options, Consumer<String> progress) {
@@ -61,10 +66,8 @@ public final class Indexer {
   }
 
   private void applyFeed(IndexWriter writer) throws IOException, InterruptedException {
-    addHorizon(
-        writer,
-        new RetriedCalls(options.timeoutMs(), progress)
-            .callUntilSuccess(() -> client.fetchStatus(options.timeoutMs())));
+    new RetriedCalls(options.timeoutMs(), progress)
+        .callUntilSuccess(() -> refreshHorizon(writer, options.timeoutMs()));
     long horizonTimeMs = client.getLogTimeMs();
     ProgressTimer timer = new ProgressTimer(progress);
     try (ChangeFeed feed = ChangeFeed.open(client, key, writer.getCursor(), options);
@@ -79,7 +82,7 @@ public final class Indexer {
         if (watermarkMs - horizonTimeMs > HORIZON_INTERVAL_MS) {
           horizonTimeMs = watermarkMs;
           try {
-            addHorizon(writer, client.fetchStatus(STATUS_TIMEOUT_MS));
+            refreshHorizon(writer, STATUS_TIMEOUT_MS);
           } catch (IOException _) {
             // Expired rows stay until the next attempt, and the feed reports an outage.
           }
@@ -89,7 +92,9 @@ public final class Indexer {
   }
 
   /** Expiry is not a change, so the blocks of an idle cluster do not report it. */
-  private static void addHorizon(IndexWriter writer, VerifiedState state) {
+  private VerifiedState refreshHorizon(IndexWriter writer, long timeoutMs)
+      throws IOException, InterruptedException {
+    VerifiedState state = client.fetchStatus(timeoutMs);
     ServiceVersion version = state.getGlobalState().getService();
     ChangeApplier.checkService(version);
     new ServiceSpec(version, null)
@@ -97,5 +102,13 @@ public final class Indexer {
         .ifPresent(
             retentionMs ->
                 writer.addHorizon(state.getLogTimeMs(), state.getLogTimeMs() - retentionMs));
+    if (state.getGlobalState().getOperatorSequence() > operatorSequence) {
+      // Only the configuration records what an earlier, shorter retention has deleted.
+      CertifiedSnapshot snapshot = ConnectedHosts.fetchSnapshotSince(client, key, state);
+      writer.addHorizon(
+          snapshot.getStatement().getLogTimeMs(), snapshot.reader().getConfig().getMinHorizonMs());
+      operatorSequence = state.getGlobalState().getOperatorSequence();
+    }
+    return state;
   }
 }

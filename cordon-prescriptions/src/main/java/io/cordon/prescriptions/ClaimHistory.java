@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Lists a prescription's claims, although the store cannot list keys. The prescription names its
@@ -59,6 +60,12 @@ final class ClaimHistory {
         createIndexKey(prescriptionId, page),
         lastClaim.writeKey(BinaryWriter.createVersioned()).toByteArray(),
         expiresAtMs);
+  }
+
+  static List<byte[]> listIndexKeys(PrescriptionRecord record) {
+    return IntStream.range(0, Math.ceilDiv(record.listedClaimCount, CLAIMS_PER_PAGE) - 1)
+        .mapToObj(page -> createIndexKey(record.terms.prescriptionId(), page))
+        .toList();
   }
 
   /** Returns the claims of {@code page} that the caller may see, oldest first. */

@@ -1,5 +1,6 @@
 package io.cordon.prescriptions;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,20 @@ import org.jspecify.annotations.Nullable;
 public final class ExpiryMigration {
   private OptionalLong claimExpiryMs = OptionalLong.empty();
 
-  /** Receives every visible value of the object before the first {@link #findExpiryMs}. */
+  /**
+   * Returns the keys of the history's index entries, if {@code value} is a prescription. Only its
+   * key identifies such an entry, because a claim id can make its value read as one of revision 0.
+   */
+  public static List<byte[]> listIndexKeys(byte[] value) {
+    return BinaryReader.openStoredValue(value)
+        .readPrescriptionId()
+        .map(id -> ClaimHistory.listIndexKeys(PrescriptionRecord.decodeRecord(id, value)))
+        .orElse(List.of());
+  }
+
+  /**
+   * Receives every visible value, except the index entries, before the first {@link #findExpiryMs}.
+   */
   public void addValue(byte[] value) {
     if (findPrescription(value) instanceof PrescriptionRecord record
         && record.claimCount > record.listedClaimCount) {

@@ -1,0 +1,192 @@
+package io.cordon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.backup.proto.ArchiveManifest;
+import io.cordon.execution.ServiceEntries;
+import io.cordon.fixtures.GnuPg;
+import io.cordon.fixtures.ReservedPorts;
+import io.cordon.manager.StateFile;
+import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Genesis;
+import io.cordon.setup.ClusterDirectory;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Archives and indexes a cluster of one host whose clients or retention change. */
+class ArchiveConfigurationIT {
+  private static final int OBJECT_COUNT = 3;
+  private static final String SHAPE = " --domains 1 --objects 3 --replicas 1 --clients 1";
+
+  @TempDir Path directory;
+  private OperatedCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new OperatedCluster(directory.resolve("cluster"));
+    runCommand(0, "init --output @cluster --base-port " + ReservedPorts.reservePorts(2) + SHAPE);
+    cluster.startManagers();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void theIdOfAWriterThatTheArchiveDoesNotListIsRevoked() throws IOException {
+    runCommand(0, "backup GENESIS --output @backup");
+    runCommand(0, "archive GENESIS --output @archive");
+    ArchiveManifest earlier = readManifest();
+    int newId = readGenesis("cluster").getClientsCount();
+    cluster.applyChange(
+        "enrol_client: {name: clinic, public_key: '%s', roles: [register]}"
+            .formatted(cluster.generateKey("clinic")));
+    registerPrescription("clinic.key", "RX", 86_400_000);
+    runCommand(0, "archive GENESIS --output @archive");
+    // The last commit before a failure of the cluster keeps the previous proof.
+    writeManifest(readManifest().toBuilder().setStateProof(earlier.getStateProof()).build());
+
+    assertThat(restoreCluster("restored", "").getClientsList())
+        .filteredOn(Client::getRevoked)
+        .extracting(Client::getId)
+        .containsExactly(newId);
+  }
+
+  @Test
+  void recordsThatAShorterRetentionDeletedStayDeleted() throws IOException {
+    for (int index = 0; index < 9; index++) {
+      registerPrescription("clients/client-0000.key", "RX-" + index, 1);
+    }
+    runCommand(0, "backup GENESIS --output @backup");
+    runCommand(0, "index GENESIS --database @index.db");
+    assertThat(countIndexedRecords()).isEqualTo(9);
+    setRetention(0);
+    setRetention(31_536_000_000L);
+    Instant purgeTime = fetchLogTime();
+
+    runCommand(0, "archive GENESIS --output @archive");
+    runCommand(0, "index GENESIS --database @index.db");
+    assertThat(countRestoredEntries("idle", purgeTime)).isZero();
+    assertThat(countIndexedRecords()).isZero();
+
+    // With a later operator change, only the blocks show the deletion.
+    registerPrescription("clients/client-0000.key", "RX-kept", 86_400_000);
+    Instant writeTime = fetchLogTime();
+    setRetention(1_000);
+    runCommand(0, "archive GENESIS --output @archive");
+    assertThat(countRestoredEntries("written", writeTime)).isOne();
+  }
+
+  @Test
+  void anEncryptedArchiveWithoutSegmentsDoesNotContinueInPlaintext() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("vault", "future-default", "");
+    }
+    runCommand(0, "archive GENESIS --encrypt-to @vault.pub --output @archive");
+    assertThat(runCommand(2, "archive GENESIS --output @archive").error()).contains("--encrypt-to");
+  }
+
+  private void registerPrescription(String keyName, String id, long validForMs) {
+    String request =
+        """
+        {"op":"register","prescription_id":"%s","patient_id":"P","drug_code":"D",\
+        "quantity_per_fill":1,"fills":1,"min_refill_interval_ms":0,"valid_for_ms":%d}\
+        """
+            .formatted(id, validForMs);
+    assertThat(cluster.sendRequest(cluster.root.resolve(keyName), request).output())
+        .contains("REGISTERED");
+  }
+
+  private void setRetention(long retentionMs) throws IOException {
+    cluster.applyChange(
+        "set_service: {name: prescriptions, settings: {record_retention_ms: %d}}"
+            .formatted(retentionMs));
+  }
+
+  /** Returns a log time that is no earlier than any confirmed write or operator change. */
+  private Instant fetchLogTime() {
+    return Instant.ofEpochMilli(
+        runCommand(
+                0,
+                "request GENESIS --json --key @cluster/clients/client-0000.key {\"op\":\"get\",\"prescription_id\":\"none\"}")
+            .parseJson()
+            .at("/receipt/log_time_ms")
+            .asLong());
+  }
+
+  private int countIndexedRecords() {
+    return runCommand(0, "search --database @index.db --patient P --json")
+        .parseJson()
+        .path("matches")
+        .size();
+  }
+
+  private int countRestoredEntries(String name, Instant until) throws IOException {
+    Genesis genesis = restoreCluster(name, " --until " + until);
+    AtomicInteger entryCount = new AtomicInteger();
+    for (int object = 0; object < OBJECT_COUNT; object++) {
+      Path file =
+          StateFile.getPath(directory.resolve(name + "/hosts/d00-h00/initial-state"), object);
+      new ServiceEntries(
+              StateFile.readState(file, genesis.getObjects(object).getInitialStateRoot()),
+              until.toEpochMilli(),
+              OptionalLong.of(31_536_000_000L))
+          .visitEntries(_ -> entryCount.incrementAndGet());
+    }
+    return entryCount.get();
+  }
+
+  private Genesis restoreCluster(String name, String options) throws IOException {
+    runCommand(
+        0,
+        "restore cluster GENESIS --backup @backup --archive @archive --output @"
+            + name
+            + options
+            + SHAPE);
+    return readGenesis(name);
+  }
+
+  private Genesis readGenesis(String name) throws IOException {
+    return new ClusterDirectory(directory.resolve(name)).readGenesis();
+  }
+
+  private ArchiveManifest readManifest() throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(
+            new InflaterInputStream(Files.newInputStream(directory.resolve("archive/manifest"))))) {
+      return ArchiveManifest.parseFrom(input.readNBytes(input.readInt()));
+    }
+  }
+
+  private void writeManifest(ArchiveManifest manifest) throws IOException {
+    try (DataOutputStream output =
+        new DataOutputStream(
+            new DeflaterOutputStream(
+                Files.newOutputStream(directory.resolve("archive/manifest"))))) {
+      output.writeInt(manifest.getSerializedSize());
+      output.write(manifest.toByteArray());
+    }
+  }
+
+  /** "@name" is a file in the test's directory. */
+  private CommandResult runCommand(int expectedExitCode, String command) {
+    return CommandResult.runCommand(
+            command
+                .replace("GENESIS", "--genesis @cluster/genesis.json")
+                .replace("@", directory + "/"))
+        .assertExitCode(expectedExitCode);
+  }
+}
