@@ -63,13 +63,24 @@ final class AttackScript {
       int groupSize,
       int hostileMemberCount,
       int copyCount) {
+    return createScript(
+        behavior, domainCount, hostsPerDomain, groupSize, List.of(hostileMemberCount), copyCount);
+  }
+
+  static AttackScript createScript(
+      String behavior,
+      int domainCount,
+      int hostsPerDomain,
+      int groupSize,
+      List<Integer> hostileMemberCounts,
+      int copyCount) {
     return new AttackScript(
         new Attack(
                 behavior,
                 domainCount,
                 hostsPerDomain,
                 groupSize,
-                List.of(hostileMemberCount),
+                hostileMemberCounts,
                 /* withFaults= */ true,
                 Long.getLong("attack.seed", 1))
             .withCopyCount(copyCount));

@@ -18,6 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects whose hostile members are fewer than a quorum must keep answering. */
 class AvailabilityUnderAttackTest {
@@ -26,12 +28,13 @@ class AvailabilityUnderAttackTest {
 
   private static final String FAILURE_PATTERN = "failed requests that were sent";
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
   @ExpectedFailure(
       reason = "A flood slows the log of busy hosts until requests time out",
       messagePattern = FAILURE_PATTERN)
-  void aFloodFailsNoRequest() {
-    AttackScript script = new AttackScript("flood", 7, 1, 5, List.of(1, 1, 1));
+  void aFloodFailsNoRequest(int copyCount) {
+    AttackScript script = AttackScript.createScript("flood", 7, 1, 5, List.of(1, 1, 1), copyCount);
     script.setCpuSlowdown(20);
 
     assertNoFailure(script, 0, 20_000);
@@ -57,9 +60,13 @@ class AvailabilityUnderAttackTest {
         .isLessThanOrEqualTo(2 * measureReplacementMs(Attack.NO_BEHAVIOR, copyCount));
   }
 
-  @Test
-  void feignedGapsFailNoRequestAfterFifteenSeconds() {
-    assertNoFailure(new AttackScript("feign-gap", 7, 1, 5, List.of(2)), MAX_BLOCKED_MS, 60_000);
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  void feignedGapsFailNoRequestAfterFifteenSeconds(int copyCount) {
+    assertNoFailure(
+        AttackScript.createScript("feign-gap", 7, 1, 5, List.of(2), copyCount),
+        MAX_BLOCKED_MS,
+        60_000);
   }
 
   /** In the first pause, clients also have to find a correct proposer. */
@@ -68,12 +75,14 @@ class AvailabilityUnderAttackTest {
     assertNoFailure(new AttackScript("delay-answers", 13, 1, 7, List.of(3, 4, 4)), 5_000, 36_000);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
   @ExpectedFailure(
       reason = "Saturated hosts neither ask other witnesses nor count lateness",
       messagePattern = FAILURE_PATTERN)
-  void withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds() {
-    AttackScript script = new AttackScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2));
+  void withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds(int copyCount) {
+    AttackScript script =
+        AttackScript.createScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2), copyCount);
     script.setCpuSlowdown(24);
     assertNoFailure(script, MAX_BLOCKED_MS, 25_000);
   }

@@ -32,12 +32,15 @@ class BlockingMembersTest {
     assertNoRequestFails(new Attack("stall", 13, 1, 7, List.of(4, 4, 4), false, 1));
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
   @ExpectedFailure(
       reason = "Members that block a quorum are replaced only after the first requests time out",
       messagePattern = "failed requests of")
-  void fourWithholdingMembersOfSevenFailNoRequest() {
-    assertNoRequestFails(new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1));
+  void fourWithholdingMembersOfSevenFailNoRequest(int copyCount) {
+    assertNoRequestFails(
+        new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1)
+            .withCopyCount(copyCount));
   }
 
   @Test

@@ -16,23 +16,27 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Correct hosts with one busy core each must stay out of purgatory. */
 class CorrectHostSanctionTest {
   private static final String DISPLACEMENT_PATTERN = "causes of removals.*CAUSE_COMPLAINTS";
 
-  @Test
-  void pausesOfTwoSecondsSanctionNobody() {
-    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  void pausesOfTwoSecondsSanctionNobody(int copyCount) {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16, copyCount);
 
     script.runSteps(() -> pauseMembers(script, 2));
 
     assertNoSanction(script);
   }
 
-  @Test
-  void pausesOfTwoSecondsDuringAnAttackSanctionNoCorrectHost() {
-    AttackScript script = createScript("silent+false-accuse", 12);
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  void pausesOfTwoSecondsDuringAnAttackSanctionNoCorrectHost(int copyCount) {
+    AttackScript script = createScript("silent+false-accuse", 12, copyCount);
 
     script.runSteps(
         () -> {
@@ -44,9 +48,10 @@ class CorrectHostSanctionTest {
     assertNoSanction(script);
   }
 
-  @Test
-  void falseAccusationsSanctionNoCorrectHost() {
-    AttackScript script = createScript("false-accuse", 19);
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  void falseAccusationsSanctionNoCorrectHost(int copyCount) {
+    AttackScript script = createScript("false-accuse", 19, copyCount);
 
     script.runSteps(
         () -> {
@@ -136,9 +141,10 @@ class CorrectHostSanctionTest {
     assertThat(listSanctions(script)).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
   }
 
-  @Test
-  void pausesOfTwoSecondsDisplaceNoMember() {
-    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16);
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  void pausesOfTwoSecondsDisplaceNoMember(int copyCount) {
+    AttackScript script = createScript(Attack.NO_BEHAVIOR, 16, copyCount);
 
     script.runSteps(() -> pauseMembers(script, 2));
 
@@ -146,15 +152,16 @@ class CorrectHostSanctionTest {
   }
 
   /** Three correct hosts share six groups with four hostile members. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
   @ExpectedFailure(
       reason = "The load of feigned gaps counts as the lateness of the voters that serve them",
       messagePattern = DISPLACEMENT_PATTERN)
-  void feignedGapsCauseNeitherPurgatoryNorDisplacement() {
+  void feignedGapsCauseNeitherPurgatoryNorDisplacement(int copyCount) {
     List<Integer> ranking = List.of(0, 1, 2, 3, 4, 5, 6);
     Simulation simulation =
         StagedAttack.createSimulation(
-            StagedAttack.createCluster(1, 6, ranking, ObjectState.EMPTY), "flood-gaps");
+            StagedAttack.createCluster(1, 6, ranking, ObjectState.EMPTY, copyCount), "flood-gaps");
     simulation.cluster.getHosts().subList(4, 7).forEach(host -> host.setCpuSlowdown(8));
 
     StagedAttack.runStages(simulation, () -> simulation.runForMs(3_000));
@@ -188,7 +195,11 @@ class CorrectHostSanctionTest {
   }
 
   private static AttackScript createScript(String behavior, int cpuSlowdown) {
-    AttackScript script = new AttackScript(behavior, 7, 1, 5, List.of(1, 1, 1));
+    return createScript(behavior, cpuSlowdown, Attack.NO_LEARNERS);
+  }
+
+  private static AttackScript createScript(String behavior, int cpuSlowdown, int copyCount) {
+    AttackScript script = AttackScript.createScript(behavior, 7, 1, 5, List.of(1, 1, 1), copyCount);
     script.setCpuSlowdown(cpuSlowdown);
     return script;
   }

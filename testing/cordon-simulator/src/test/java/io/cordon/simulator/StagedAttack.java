@@ -28,6 +28,15 @@ final class StagedAttack {
   /** Returns a cluster whose objects all have the leading domains {@code ranking}. */
   static TestCluster createCluster(
       int hostsPerDomain, int objectCount, List<Integer> ranking, ObjectState initialState) {
+    return createCluster(hostsPerDomain, objectCount, ranking, initialState, Attack.NO_LEARNERS);
+  }
+
+  static TestCluster createCluster(
+      int hostsPerDomain,
+      int objectCount,
+      List<Integer> ranking,
+      ObjectState initialState,
+      int copyCount) {
     return TestCluster.newBuilder()
         .setDomains(DOMAIN_COUNT, hostsPerDomain)
         .setObjects(objectCount, GROUP_SIZE)
@@ -37,7 +46,7 @@ final class StagedAttack {
             Limits.DEFAULT_PARAMETERS.toBuilder()
                 .setRoundIntervalMs(ROUND_INTERVAL_MS)
                 .setIdleRoundIntervalMs(ROUND_INTERVAL_MS)
-                .setCopyCount(1)
+                .setCopyCount(copyCount)
                 .build())
         .customizeGenesis(
             genesis ->
