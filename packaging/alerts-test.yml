@@ -61,3 +61,30 @@ tests:
         eval_time: 3m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="CordonLogStalled",alertstate="firing",severity="critical"}'}
+  - name: more than f domains without a manager are critical, also if no manager answers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cordon",domain="a",instance="a"}', values: 0 0 0}
+      - {series: 'up{job="cordon",domain="b",instance="b-1"}', values: 0 0 0}
+      - {series: 'up{job="cordon",domain="b",instance="b-2"}', values: 1 0 0}
+      - {series: 'up{job="cordon",domain="c",instance="c"}', values: 1 1 0}
+      - {series: 'up{job="cordon",domain="d",instance="d"}', values: 1 1 0}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: CordonDomainsDown, exp_alerts: []}
+      - eval_time: 90s
+        alertname: CordonDomainsDown
+        exp_alerts: &domains_down
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No manager answers in a third or more of the domains.}
+      - {eval_time: 150s, alertname: CordonDomainsDown, exp_alerts: *domains_down}
+  - name: an unconfirmed log time is critical
+    interval: 1m
+    input_series:
+      - {series: 'cordon_time_unconfirmed{domain="a",instance="a"}', values: 0 1}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: CordonTimeUnconfirmed, exp_alerts: []}
+      - eval_time: 90s
+        alertname: CordonTimeUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Log time is unconfirmed, so every object refuses requests."}

@@ -11,6 +11,17 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "The log commits nothing, so every object refuses requests."}
+      # The other rules need answers, and so see nothing once every manager has halted.
+      - alert: CordonDomainsDown
+        expr: 3 * count(max by (domain) (up{job="cordon"}) == 0) >= count(max by (domain) (up{job="cordon"}))
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No manager answers in a third or more of the domains."}
+      - alert: CordonTimeUnconfirmed
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_time_unconfirmed))) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Log time is unconfirmed, so every object refuses requests."}
       - alert: CordonObjectWithoutQuorum
         expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_objects_without_quorum))) > 0
         for: 30s

@@ -36,6 +36,10 @@ final class ClusterGauges {
         "1 if a corroborated exclusion exceeds the limit on automatic exclusions.",
         () -> clusterState.getGlobalState().getExclusionAlarm() ? 1 : 0);
     metrics.registerGauge(
+        "time_unconfirmed",
+        "1 while requests are refused until operators confirm the time.",
+        () -> clusterState.getGlobalState().getTimeUnconfirmed() ? 1 : 0);
+    metrics.registerGauge(
         "purgatory_hosts",
         "Hosts in purgatory.",
         () -> clusterState.getGlobalState().getPurgatoryCount());

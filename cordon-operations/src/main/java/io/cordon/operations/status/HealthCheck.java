@@ -9,6 +9,10 @@ record HealthCheck(JsonNode report, List<String> ignoredHosts) {
   List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     report.path("problems").forEach(problem -> problems.add(problem.asText()));
+    if (report.path("exclusion_alarm").asBoolean()) {
+      problems.add(
+          "the exclusion alarm is raised: more domains are proven faulty than the cluster tolerates");
+    }
     report.path("hosts").forEach(host -> checkHost(host, problems));
     // An object has one copy a domain, and a small cluster has no other domain for it.
     long toleratedCount = ignoredHosts.stream().map(this::findDomain).distinct().count();

@@ -33,6 +33,12 @@ class HealthCheckTest {
   }
 
   @Test
+  void anExclusionAlarmIsAProblem() {
+    report.put("exclusion_alarm", true);
+    assertThat(listProblems()).singleElement().asString().contains("exclusion alarm");
+  }
+
+  @Test
   void anIgnoredDomainExcusesOneMissingCopy() {
     report.withObject("/groups/0").put("complete_copy_count", 2);
     assertThat(listProblems()).singleElement().asString().contains("2 of 3 complete copies");
