@@ -11,6 +11,7 @@ import io.cordon.replica.proto.TransferMessage;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,5 +137,19 @@ class SourcesTest {
 
   private void waitForRebuild() {
     IntStream.range(5, 9).forEach(host -> harness.waitForJoin(host, 6_000));
+  }
+
+  @Test
+  void membersReadAStateFileThatArrivesAfterTheirStart() {
+    AtomicBoolean installed = new AtomicBoolean();
+    ReplicaHarness restored = TransferTest.createHarness(host -> host == 2 && installed.get());
+    restored.cluster.runForMs(15_000);
+
+    installed.set(true);
+
+    restored.waitUntil(() -> restored.getStatus(0).getServing(), 15_000);
+    restored.cluster.runForMs(1_000);
+    assertThat(restored.incrementCounter(0)).isEqualTo(1);
+    assertThat(restored.log.resignedIds).isEmpty();
   }
 }

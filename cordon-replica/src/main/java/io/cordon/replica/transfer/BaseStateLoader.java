@@ -29,6 +29,7 @@ public final class BaseStateLoader {
   private static final long RETRY_DELAY_MS = 1_000;
   private static final int MAX_RETRY_DELAY_FACTOR = 10;
   private static final long REOPENING_DELAY_MS = 5_000;
+  private static final long FILE_CHECK_INTERVAL_MS = 10_000;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -42,6 +43,7 @@ public final class BaseStateLoader {
   private DataState dataState = DataState.PENDING;
   private boolean hasOtherCopy;
   private int retryCount;
+  private long nextFileCheckMs;
   private long reopeningDueMs = Long.MAX_VALUE;
 
   public BaseStateLoader(
@@ -76,7 +78,7 @@ public final class BaseStateLoader {
     } else if (snapshots.getManifest() != null) {
       transitionTo(DataState.OPENING);
       snapshots.openState(base.getStateRoot(), this::acceptState, this::handleUnreadableSnapshot);
-    } else if (base.getHeight() == 0 || base.getRestored()) {
+    } else if (mayHaveStateFile()) {
       ChunkReader file = context.initialStates.openState(role.getObject());
       importChunk(startImport(DataState.IMPORTING), _ -> file, /* index= */ 0);
     } else {
@@ -104,7 +106,29 @@ public final class BaseStateLoader {
       abortLoading(DataState.FAILED);
     } else if (download != null) {
       download.handleTick();
+      if (download.isStalled() && mayHaveStateFile() && context.getNowMs() >= nextFileCheckMs) {
+        checkStateFile();
+      }
     }
+  }
+
+  private boolean mayHaveStateFile() {
+    return base.getHeight() == 0 || base.getRestored();
+  }
+
+  /** The file can have been missing or incomplete on every host, so that no peer has the state. */
+  private void checkStateFile() {
+    nextFileCheckMs = context.getNowMs() + FILE_CHECK_INTERVAL_MS;
+    int object = role.getObject();
+    context.importQueue.addJob(
+        object,
+        () -> context.initialStates.hasState(object, base.getStateRoot()),
+        hasState -> {
+          if (hasState && isDownloadStalled()) {
+            abortLoading(DataState.PENDING);
+            selectSource();
+          }
+        });
   }
 
   public void stopLoading() {
@@ -257,6 +281,7 @@ public final class BaseStateLoader {
 
   private void startDownload() {
     StateImport target = startImport(DataState.DOWNLOADING);
+    nextFileCheckMs = context.getNowMs() + FILE_CHECK_INTERVAL_MS;
     download = new StateDownload(context, role, target, base, () -> commitImport(target));
     addSources();
   }
