@@ -290,14 +290,14 @@ class ChangeFeedTest {
     runScript(
         TestCluster.newBuilder().setDomains(4, 1).setObjects(1, 4),
         () -> {
-          sendLoad(10_000);
+          sendLoad(20_000);
           SimulatedHost host = simulation.cluster.getHost(0);
           // The copy that follows the lost disk has no batch to compute the block from.
           replaceDisk(host);
           simulation.runForMs(20_000);
           host.restart();
           simulation.runForMs(12_000);
-          assertThat(host.getChangeDisk().files.flipBits(readMiddleBytes(host))).isOne();
+          damageSealedFile(host);
 
           host.restart();
           simulation.runForMs(10_000);
@@ -386,10 +386,13 @@ class ChangeFeedTest {
         && Messages.parseTrusted(TransferMessage.parser(), message).getChangeRepliesCount() > 0;
   }
 
-  private static byte[] readMiddleBytes(SimulatedHost host) {
+  private static void damageSealedFile(SimulatedHost host) {
     String name = "0000000000000000.blocks";
     try (StoreFiles files = host.getChangeDisk().openFiles()) {
-      return files.readBytes(name, files.listFiles().get(name) / 2, 200);
+      // Otherwise a crash deletes the index, and the next start scans the file.
+      files.syncDirectory();
+      byte[] middleBytes = files.readBytes(name, files.listFiles().get(name) / 2, 200);
+      assertThat(host.getChangeDisk().files.flipBits(middleBytes)).isOne();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
