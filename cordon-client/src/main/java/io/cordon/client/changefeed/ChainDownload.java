@@ -6,7 +6,6 @@ import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangePath;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,10 +23,18 @@ final class ChainDownload {
   /** By sequence. A path from the head has at most 63 steps up and down each level. */
   private final TreeMap<Long, ByteString> unfetchedDigests = new TreeMap<>();
 
-  private final Map<Long, ChangeBlock> fetchedBlocks = new HashMap<>();
+  private final TreeMap<Long, ChangeBlock> fetchedBlocks = new TreeMap<>();
+  private final long maxRetainedBytes;
+  private long retainedBytes;
+
+  /** The highest block that exceeded {@link #maxRetainedBytes}, and must be fetched again. */
+  private long lastDroppedSequence;
+
   private ObjectCursor cursor;
 
-  ChainDownload(ObjectCursor cursor, CertifiedHead head, Outcome.Certified receipt) {
+  ChainDownload(
+      ObjectCursor cursor, CertifiedHead head, Outcome.Certified receipt, long maxRetainedBytes) {
+    this.maxRetainedBytes = maxRetainedBytes;
     this.cursor =
         cursor.digest().isEmpty() && head.lastChangeTimeMs() <= cursor.watermarkMs()
             ? head.cursor()
@@ -51,9 +58,11 @@ final class ChainDownload {
   /** Starts at the last known block that is near enough to be kept, or else at the nearest one. */
   ChangePath getNextPath() {
     Map.Entry<Long, ByteString> start =
-        Objects.requireNonNullElse(
-            unfetchedDigests.floorEntry(cursor.sequence() + ChangeChains.SKIP_FACTOR),
-            unfetchedDigests.firstEntry());
+        cursor.sequence() < lastDroppedSequence
+            ? unfetchedDigests.firstEntry()
+            : Objects.requireNonNullElse(
+                unfetchedDigests.floorEntry(cursor.sequence() + ChangeChains.SKIP_FACTOR),
+                unfetchedDigests.firstEntry());
     return ChangePath.newBuilder()
         .setObject(head.object())
         .setSequence(start.getKey())
@@ -69,7 +78,7 @@ final class ChainDownload {
     for (ChangeBlock block : blocks) {
       if (block.getSequence() - cursor.sequence() <= ChangeChains.SKIP_FACTOR) {
         unfetchedDigests.remove(block.getSequence());
-        fetchedBlocks.put(block.getSequence(), block);
+        retainBlock(block);
       }
       ChangePath rest = ChangeChains.continuePath(path, block);
       if (!ChangeChains.isEmpty(rest)) {
@@ -80,10 +89,24 @@ final class ChainDownload {
     }
   }
 
+  /** Keeps the blocks that are nearest to the cursor, and at least one. */
+  private void retainBlock(ChangeBlock block) {
+    if (fetchedBlocks.put(block.getSequence(), block) == null) {
+      retainedBytes += block.getSerializedSize();
+    }
+    while (retainedBytes > maxRetainedBytes && fetchedBlocks.size() > 1) {
+      ChangeBlock dropped = fetchedBlocks.pollLastEntry().getValue();
+      retainedBytes -= dropped.getSerializedSize();
+      unfetchedDigests.put(dropped.getSequence(), ChangeChains.hashBlock(dropped));
+      lastDroppedSequence = Math.max(lastDroppedSequence, dropped.getSequence());
+    }
+  }
+
   ChangeRange takeRange() throws FeedException {
     List<ChangeBlock> blocks = new ArrayList<>();
     while (fetchedBlocks.remove(cursor.sequence() + 1) instanceof ChangeBlock block) {
       cursor = cursor.consumeBlock(block);
+      retainedBytes -= block.getSerializedSize();
       blocks.add(block);
     }
     return getRemainingCount() > 0

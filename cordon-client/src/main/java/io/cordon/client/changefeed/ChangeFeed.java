@@ -145,6 +145,11 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     @Override
+    public long getReceivedBytes(int host) {
+      return client.getMaintenanceCalls().getReceivedBytes(host);
+    }
+
+    @Override
     public void readHead(int object, Consumer<Outcome> callback) {
       var _ =
           client

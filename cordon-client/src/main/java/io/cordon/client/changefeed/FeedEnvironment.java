@@ -15,6 +15,9 @@ public interface FeedEnvironment {
 
   RandomGenerator getRandom();
 
+  /** Returns the bytes that {@code host} has sent so far, including incomplete replies. */
+  long getReceivedBytes(int host);
+
   /** Sends a new request with {@code reads_change_head}. */
   void readHead(int object, Consumer<Outcome> callback);
 

@@ -19,7 +19,7 @@ public final class FeedReader {
   public static final long TICK_MS = 25;
 
   /** A host serves this many reads of one client at a time. */
-  private static final int MAX_ACTIVE_DOWNLOADS = 64;
+  static final int MAX_ACTIVE_DOWNLOADS = 64;
 
   private static final int FULL_PAGE_BYTES = 1 << 20;
   private static final long STALL_WARNING_MS = 10_000;
@@ -29,6 +29,7 @@ public final class FeedReader {
 
   private final ByteString clusterId;
   private final FeedEnvironment environment;
+  private final DownloadPacer pacer = new DownloadPacer();
   private final List<ObjectReader> readers = new ArrayList<>();
 
   /** A download waits again after each range, so that all objects advance. */
@@ -49,7 +50,13 @@ public final class FeedReader {
     for (ObjectCursor start : cursor.objects()) {
       readers.add(
           new ObjectReader(
-              readers.size(), cursor.objects().size(), start, environment, ranking, options));
+              readers.size(),
+              cursor.objects().size(),
+              start,
+              environment,
+              ranking,
+              pacer,
+              options));
     }
   }
 
@@ -71,7 +78,10 @@ public final class FeedReader {
       }
       while (activeReaders.size() < MAX_ACTIVE_DOWNLOADS
           && !isPageFull()
-          && !waitingReaders.isEmpty()) {
+          && !waitingReaders.isEmpty()
+          && pacer.admitDownload(
+              activeReaders.stream().mapToLong(ObjectReader::estimateReplyBytes).sum(),
+              waitingReaders.getFirst().estimateReplyBytes())) {
         activeReaders.add(waitingReaders.removeFirst());
         advanceDownload(activeReaders.getLast(), /* elapsedMs= */ 0);
       }

@@ -11,10 +11,14 @@ final class ObjectReader {
   /** A host can lack a block only because it has yet to execute or copy it. */
   private static final long MIN_LACKING_MS = 5_000;
 
+  /** The blocks that all active downloads keep. */
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
+
   private final int object;
   private final int objectCount;
   private final FeedEnvironment environment;
   private final SourceRanking ranking;
+  private final DownloadPacer pacer;
   private final FeedOptions options;
   private ObjectCursor cursor;
   private @Nullable Outcome headOutcome;
@@ -34,12 +38,14 @@ final class ObjectReader {
       ObjectCursor cursor,
       FeedEnvironment environment,
       SourceRanking ranking,
+      DownloadPacer pacer,
       FeedOptions options) {
     this.object = object;
     this.objectCount = objectCount;
     this.cursor = cursor;
     this.environment = environment;
     this.ranking = ranking;
+    this.pacer = pacer;
     this.options = options;
   }
 
@@ -57,6 +63,11 @@ final class ObjectReader {
 
   long getRemainingCount() {
     return download == null ? 0 : download.getRemainingCount();
+  }
+
+  /** A download that no host can serve does not use the link. */
+  long estimateReplyBytes() {
+    return failedFetch == null ? pacer.estimateReplyBytes(getRemainingCount()) : 0;
   }
 
   long getStalledMs() {
@@ -113,7 +124,7 @@ final class ObjectReader {
     }
     countStall(elapsedMs);
     if (fetch == null && environment.getMonotonicTimeMs() >= nextFetchMs) {
-      fetch = new PathFetch(environment, ranking, chain.receipt, chain.getNextPath());
+      fetch = new PathFetch(environment, ranking, pacer, chain.receipt, chain.getNextPath());
     }
     if (fetch != null) {
       fetch.askNextHostIfDue();
@@ -138,7 +149,10 @@ final class ObjectReader {
       case Outcome.Certified receipt -> {
         download =
             new ChainDownload(
-                cursor, CertifiedHead.decodeResult(object, receipt.getResult()), receipt);
+                cursor,
+                CertifiedHead.decodeResult(object, receipt.getResult()),
+                receipt,
+                MAX_RETAINED_BYTES / Math.clamp(objectCount, 4, FeedReader.MAX_ACTIVE_DOWNLOADS));
         stalledMs = 0;
         return true;
       }

@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Asks one host after another for a path, until one supplies its first block or all have failed.
  */
 final class PathFetch {
-  /** A further host is asked after this time without a reply. */
-  private static final long HEDGE_DELAY_MS = 250;
+  /** A host that sends fewer bytes in {@link DownloadPacer#getMaxSilenceMs} is silent. */
+  private static final long MIN_PROGRESS_BYTES = 1_024;
 
   private final ChangePath path;
   private final FeedEnvironment environment;
   private final SourceRanking ranking;
+  private final DownloadPacer pacer;
   private final Outcome.Certified receipt;
   private final Set<Integer> askedHosts = new HashSet<>();
   private final Set<Integer> pendingHosts = new HashSet<>();
@@ -31,15 +32,19 @@ final class PathFetch {
   private List<ChangeBlock> blocks = List.of();
   private int lastAskedHost = -1;
   private long hedgeTimeMs;
+  private long countedBytes;
+  private int slowHost = -1;
   private String lastError = "none";
 
   PathFetch(
       FeedEnvironment environment,
       SourceRanking ranking,
+      DownloadPacer pacer,
       Outcome.Certified receipt,
       ChangePath path) {
     this.environment = environment;
     this.ranking = ranking;
+    this.pacer = pacer;
     this.receipt = receipt;
     this.path = path;
   }
@@ -49,16 +54,31 @@ final class PathFetch {
       if (environment.getMonotonicTimeMs() < hedgeTimeMs) {
         return;
       }
+      slowHost = lastAskedHost;
       ranking.recordFailure(path.getObject(), lastAskedHost);
+      // A further reply would share the link with the one that is arriving.
+      if (environment.getReceivedBytes(lastAskedHost) - countedBytes >= MIN_PROGRESS_BYTES) {
+        restartHedgeTimer();
+        return;
+      }
     }
     if (selectHost() instanceof Integer host) {
       askedHosts.add(host);
       pendingHosts.add(host);
       lastAskedHost = host;
-      hedgeTimeMs = environment.getMonotonicTimeMs() + HEDGE_DELAY_MS;
+      restartHedgeTimer();
+      long startMs = environment.getMonotonicTimeMs();
       environment.fetchBlocks(
-          host, path, reply -> acceptReply(host, reply), error -> recordFailure(host, error));
+          host,
+          path,
+          reply -> acceptReply(host, reply, startMs),
+          error -> recordFailure(host, error));
     }
+  }
+
+  private void restartHedgeTimer() {
+    hedgeTimeMs = environment.getMonotonicTimeMs() + pacer.getMaxSilenceMs();
+    countedBytes = environment.getReceivedBytes(lastAskedHost);
   }
 
   /** Returns the verified start of the path, which is empty until a host has supplied it. */
@@ -104,7 +124,7 @@ final class PathFetch {
     return unaskedHosts.pollFirst();
   }
 
-  private void acceptReply(int host, ChangeBlocks reply) {
+  private void acceptReply(int host, ChangeBlocks reply, long startMs) {
     pendingHosts.remove(host);
     if (reply.getBlocksCount() == 0) {
       lackingHosts.add(host);
@@ -112,7 +132,10 @@ final class PathFetch {
     } else if (blocks.isEmpty()) {
       blocks = ChangeChains.verifyBlocks(path, reply);
       if (ChangeChains.isCompleteReply(path, blocks)) {
-        ranking.recordSuccess(path.getObject(), host);
+        pacer.recordReply(reply, environment.getMonotonicTimeMs() - startMs);
+        if (host != slowHost) {
+          ranking.recordSuccess(path.getObject(), host);
+        }
       } else {
         recordFailure(
             host,

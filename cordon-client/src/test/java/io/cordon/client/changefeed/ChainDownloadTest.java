@@ -21,6 +21,7 @@ class ChainDownloadTest {
   private static final int BLOCK_COUNT = 9_000;
 
   private final TestChain chain = new TestChain(3).appendBlocks(BLOCK_COUNT, "right");
+  private long maxRetainedBytes = Long.MAX_VALUE;
   private int callCount;
   private long lowestFetchedSequence = Long.MAX_VALUE;
 
@@ -30,6 +31,18 @@ class ChainDownloadTest {
     assertThat(downloadBlocks(createCursor(chain, sequence), Integer.MAX_VALUE))
         .isEqualTo(chain.getBlocks().subList(sequence, BLOCK_COUNT));
     assertThat(callCount).isLessThanOrEqualTo((BLOCK_COUNT - sequence) / 64 + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, Integer.MAX_VALUE})
+  void blocksBeyondTheMemoryLimitAreFetchedAgain(int maxReplyBlocks) throws FeedException {
+    for (long limit : List.of(1L, 500L)) {
+      maxRetainedBytes = limit;
+      assertThat(downloadBlocks(createCursor(chain, 8_010), maxReplyBlocks))
+          .isEqualTo(chain.getBlocks().subList(8_010, BLOCK_COUNT));
+      assertThat(downloadBlocks(new ObjectCursor(0, ByteString.EMPTY, 105), maxReplyBlocks))
+          .isEqualTo(chain.getBlocks().subList(10, BLOCK_COUNT));
+    }
   }
 
   @Test
@@ -91,6 +104,8 @@ class ChainDownloadTest {
         fetchNextPath(download, maxReplyBlocks);
       }
       ChangeRange range = download.takeRange();
+      assertThat(range.blocks().stream().skip(1).mapToLong(ChangeBlock::getSerializedSize).sum())
+          .isLessThanOrEqualTo(maxRetainedBytes);
       blocks.addAll(range.blocks());
       if (range.headReceipt().isPresent()) {
         assertThat(range.end().digest()).isEqualTo(chain.getHead().getDigests(0));
@@ -104,7 +119,8 @@ class ChainDownloadTest {
     return new ChainDownload(
         cursor,
         new CertifiedHead(chain.object, ObjectCursor.fromHead(head), head.getLogTimesMs(0)),
-        new Outcome.Certified(null, null, null));
+        new Outcome.Certified(null, null, null),
+        maxRetainedBytes);
   }
 
   private void fetchNextPath(ChainDownload download, int maxReplyBlocks) {

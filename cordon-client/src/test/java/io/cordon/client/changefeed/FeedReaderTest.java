@@ -79,6 +79,11 @@ class FeedReaderTest implements FeedEnvironment {
   }
 
   @Override
+  public long getReceivedBytes(int host) {
+    return 0;
+  }
+
+  @Override
   public void readHead(int object, Consumer<Outcome> callback) {
     readCount++;
     ChangeHead head = ChangeChains.createOrigin(CLUSTER_ID, object, ByteString.EMPTY);

@@ -83,6 +83,12 @@ final class SimulatedConsumer implements FeedEnvironment {
     client.schedule(0, () -> client.getCore().submitRequest(request, TIMEOUT_MS, callback));
   }
 
+  /** The simulated network delivers a reply at once, so none is incomplete. */
+  @Override
+  public long getReceivedBytes(int host) {
+    return 0;
+  }
+
   @Override
   public void fetchBlocks(
       int host, ChangePath path, Consumer<ChangeBlocks> onReply, Consumer<String> onFailure) {
