@@ -12,6 +12,7 @@ import io.cordon.operations.EpochFileUpdater;
 import io.cordon.operations.audit.RecordChecker;
 import io.cordon.operations.request.ActiveCodec;
 import io.cordon.operations.request.BatchInput;
+import io.cordon.operations.request.BatchSender;
 import io.cordon.operations.request.RequestBatch;
 import io.cordon.operations.request.RequestSender;
 import io.cordon.operations.request.RequestSender.Response;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -93,7 +95,7 @@ final class RequestCommand implements Callable<Integer> {
 
   private int sendRequest(ObjectNode request) throws IOException, InterruptedException {
     checkReceiptFile();
-    RequestOptions options = createOptions("");
+    RequestOptions options = createOptions();
     try (CordonClient client = genesis.connectClient()) {
       Response response = createSender(client).sendRequest(request, options);
       ObjectNode json = response.json();
@@ -115,7 +117,7 @@ final class RequestCommand implements Callable<Integer> {
   }
 
   private int sendBatch(BatchInput input) throws IOException, InterruptedException {
-    long timeoutMs = createOptions("").timeoutMs();
+    long timeoutMs = createOptions().timeoutMs();
     try (CordonClient client = genesis.connectClient()) {
       RequestSender sender = createSender(client);
       List<VersionedCodec> codecs = sender.waitForCodecs(System.nanoTime(), timeoutMs);
@@ -127,8 +129,12 @@ final class RequestCommand implements Callable<Integer> {
       RequestBatch batch =
           new RequestBatch(
               keys,
-              index ->
-                  sender.sendRequest(input.getRequest(index), createOptions("/" + (index + 1))));
+              new BatchSender(
+                  (index, options) -> sender.sendRequest(input.getRequest(index), options),
+                  timing.getSettings(),
+                  idempotencyKey,
+                  keys.size(),
+                  () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
       int failureCount =
           batch.sendRequests(
               response -> {
@@ -160,12 +166,12 @@ final class RequestCommand implements Callable<Integer> {
             : client.loadKey(keyFile));
   }
 
-  private RequestOptions createOptions(String keySuffix) {
+  private RequestOptions createOptions() {
     Gateway.Settings settings = timing.getSettings();
     return idempotencyKey == null
         ? new RequestOptions(settings.timeoutMs())
         : RequestOptions.createIdempotent(
-            settings.timeoutMs(), idempotencyKey + keySuffix, settings.retentionMs());
+            settings.timeoutMs(), idempotencyKey, settings.retentionMs());
   }
 
   private void reportResult(CordonClient client, ObjectNode response, Outcome.Certified certified)

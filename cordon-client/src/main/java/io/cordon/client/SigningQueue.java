@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class SigningQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(SigningQueue.class);
   private static final long DRAIN_INTERVAL_MS = 2;
+  private static final long EXPIRY_SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_TASK_REQUESTS = 64;
 
   /** The same workers verify receipts, which must not wait behind a backlog of new requests. */
@@ -81,6 +82,7 @@ final class SigningQueue {
   private double receiptCount;
 
   private long decayedAtNs;
+  private long scannedAtNs;
 
   /**
    * When the backlog began to exceed half of {@link #MAX_UNREFUSED_BACKLOG}, or null if it does
@@ -103,6 +105,7 @@ final class SigningQueue {
     this.loop = loop;
     this.clockNs = clockNs;
     decayedAtNs = clockNs.getAsLong();
+    scannedAtNs = decayedAtNs;
     this.workers = workers;
     this.receiver = receiver;
   }
@@ -146,6 +149,10 @@ final class SigningQueue {
     }
     refuseBacklog();
     startTasks();
+    if (!submissions.isEmpty() && clockNs.getAsLong() - scannedAtNs >= EXPIRY_SCAN_INTERVAL_NS) {
+      scannedAtNs = clockNs.getAsLong();
+      refuseExpiredSubmissions("earlier requests of this client are still pending");
+    }
   }
 
   /**
@@ -207,7 +214,10 @@ final class SigningQueue {
     }
   }
 
-  /** The signature covers the deadline, so a request waits here until log time is known. */
+  /**
+   * A request waits here for the window, and for log time, because its signature covers the
+   * deadline.
+   */
   private void refuseExpiredSubmissions(String reason) {
     long nowNs = clockNs.getAsLong();
     for (Submission submission : submissions) {

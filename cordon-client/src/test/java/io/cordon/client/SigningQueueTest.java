@@ -79,6 +79,35 @@ class SigningQueueTest {
   }
 
   @Test
+  void aRequestBehindAFullWindowEndsAtItsTimeout() {
+    ClientKey key = new ClientKey(0, TestCluster.newBuilder().build().createClientSigner(0));
+    LongSupplier clockNs = () -> TimeUnit.MICROSECONDS.toNanos(scheduler.getTimeUs());
+    SigningQueue queue =
+        new SigningQueue(
+            new VirtualLoop(),
+            clockNs,
+            List.of(createSerialExecutor(/* taskDurationUs= */ 6_400)),
+            new LogTimeEstimator(() -> 0, () -> 0),
+            () -> null,
+            (_, _) -> {});
+    for (int index = 0; index < 20_000; index++) {
+      queue.addSubmission(
+          new SigningQueue.Submission(
+              key, Request.newBuilder(), TimeUnit.SECONDS.toNanos(20), _ -> {}));
+    }
+    scheduler.runForMs(1_000);
+    List<Outcome> outcomes = new ArrayList<>();
+    queue.addSubmission(
+        new SigningQueue.Submission(
+            key, Request.newBuilder(), TimeUnit.MILLISECONDS.toNanos(1_500), outcomes::add));
+
+    scheduler.runForMs(490);
+    assertThat(outcomes).isEmpty();
+    scheduler.runForMs(70);
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
+  }
+
+  @Test
   void backlogThatTheWorkersCannotSignIsRefusedAndDoesNotFillTheirQueues() throws Exception {
     ClientKey key = new ClientKey(0, TestCluster.newBuilder().build().createClientSigner(0));
     BlockingQueue<Runnable> workerTasks = new LinkedBlockingQueue<>();

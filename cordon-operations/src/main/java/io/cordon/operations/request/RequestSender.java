@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Sends JSON requests with one key and the active service version's codec. It is thread-safe. */
 public final class RequestSender {
   /** A certified outcome with the gateway's response, or null with the gateway's problem. */
-  public record Response(ObjectNode json, Outcome.@Nullable Certified certified) {
+  public record Response(
+      ObjectNode json, Outcome.@Nullable Certified certified, Outcome.@Nullable Backoff backoff) {
+    public Response(ObjectNode json, Outcome.@Nullable Certified certified) {
+      this(json, certified, null);
+    }
+
     public static Response createProblem(Problem problem, String reason) {
       return new Response(problem.formatProblem(reason), null);
     }
@@ -67,7 +72,10 @@ public final class RequestSender {
       case Outcome.Refused refused ->
           Response.createProblem(Problem.classifyRefusal(refused), refused.reason());
       case Outcome.Unknown unknown ->
-          Response.createProblem(Problem.classifyUnknown(unknown), unknown.reason());
+          new Response(
+              Problem.classifyUnknown(unknown).formatProblem(unknown.reason()),
+              null,
+              unknown.backoff());
     };
   }
 
