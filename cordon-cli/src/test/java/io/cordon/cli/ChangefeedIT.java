@@ -71,7 +71,7 @@ class ChangefeedIT {
                   .mapToObj(index -> createClaim(index, "first")));
 
       List<JsonNode> changes = readChanges("--backup %s", backup);
-      assertThat(changes).hasSize(CANCELLED_COUNT + FILL_COUNT);
+      assertThat(changes).hasSize(1 + CANCELLED_COUNT + FILL_COUNT);
       assertThat(
               readChanges("--client shop").stream()
                   .map(change -> List.of(change.get("request"), change.get("result"))))
@@ -84,6 +84,12 @@ class ChangefeedIT {
               .mapToLong(response -> response.at("/receipt/log_time_ms").asLong())
               .summaryStatistics();
       checkCursorStopsAt(Instant.ofEpochMilli(timesMs.getMax()));
+      sendBatch(
+          prescriberKey,
+          Stream.of(
+              createRequest("cancel", 1),
+              createRequest("reinstate", 2),
+              createRequest("cancel", 2)));
       undoCancellations(
           Instant.ofEpochMilli(timesMs.getMin()), Instant.ofEpochMilli(timesMs.getMax()));
       checkOnlyTheMistakeIsUndone();
@@ -103,7 +109,7 @@ class ChangefeedIT {
     changes.addAll(readChanges("--cursor %s", cursor));
 
     assertThat(changes)
-        .hasSize(PRESCRIPTION_COUNT + 1 + CANCELLED_COUNT + FILL_COUNT)
+        .hasSize(PRESCRIPTION_COUNT + 2 + CANCELLED_COUNT + FILL_COUNT)
         .doesNotHaveDuplicates();
     assertThat(readChanges("--cursor %s", cursor)).isEmpty();
   }
@@ -112,7 +118,7 @@ class ChangefeedIT {
       throws IOException, InterruptedException {
     Path root = Path.of(System.getProperty("cordon.root"));
     Matcher pipeline =
-        Pattern.compile("(?s)```sh\\n(cordon changefeed .*?)```")
+        Pattern.compile("(?s)```sh\\n(set -o pipefail\\ncordon changefeed .*?)```")
             .matcher(Files.readString(root.resolve("docs/runbook.md")));
     assertThat(pipeline.find()).isTrue();
     String launcher =
@@ -142,7 +148,7 @@ class ChangefeedIT {
 
     assertThat(
             parseLines(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)))
-        .hasSize(CANCELLED_COUNT)
+        .hasSize(CANCELLED_COUNT - 2)
         .allMatch(response -> response.path("status").asText().equals("REINSTATED"));
     assertThat(process.waitFor()).isZero();
   }
@@ -157,8 +163,8 @@ class ChangefeedIT {
             .map(response -> response.at("/result/status").asText())
             .toList();
 
-    assertThat(statuses.getFirst()).isEqualTo("CANCELLED");
-    assertThat(statuses.subList(1, PRESCRIPTION_COUNT - FILL_COUNT)).containsOnly("APPROVED");
+    assertThat(statuses.subList(0, 3)).containsOnly("CANCELLED");
+    assertThat(statuses.subList(3, PRESCRIPTION_COUNT - FILL_COUNT)).containsOnly("APPROVED");
     assertThat(statuses.subList(PRESCRIPTION_COUNT - FILL_COUNT, PRESCRIPTION_COUNT))
         .containsOnly("NO_FILLS_LEFT");
   }

@@ -174,6 +174,7 @@ components:
         field: {type: string, description: The invalid field of INVALID_ARGUMENT.}
         fill_number: {type: integer}
         fills_remaining: {type: integer}
+        already_cancelled: {type: boolean}
         fill_released: {type: boolean}
         next_fill_at_ms: {type: integer, format: int64}
         expires_at_ms: {type: integer, format: int64}

@@ -109,6 +109,7 @@ public final class PrescriptionCodec implements ServiceCodec {
         json.put("fill_number", approved.fillNumber());
         json.put("fills_remaining", approved.fillsRemaining());
       }
+      case PrescriptionResult.AlreadyCancelled _ -> json.put("already_cancelled", true);
       case PrescriptionResult.Reversed reversed ->
           json.put("fill_released", reversed.fillReleased());
       case PrescriptionResult.RefillTooSoon denial ->

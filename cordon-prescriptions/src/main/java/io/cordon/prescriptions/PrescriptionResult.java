@@ -43,6 +43,14 @@ public sealed interface PrescriptionResult {
     }
   }
 
+  /** A cancel of a cancelled prescription. Before revision 3 it is a {@link StatusOnly}. */
+  record AlreadyCancelled() implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.CANCELLED;
+    }
+  }
+
   /** A denial until log time {@code nextFillAtMs}. Before revision 2 it is a {@link StatusOnly}. */
   record RefillTooSoon(long nextFillAtMs) implements PrescriptionResult {
     @Override

@@ -30,10 +30,13 @@ public final class PrescriptionService implements Service {
    * Revision 0 has no history, no CLAIM_CONFLICT and no unknown fields, and fixes an entry's
    * retention when it writes it.
    */
-  public static final int REVISION = 2;
+  public static final int REVISION = 3;
 
   /** Adds reinstate, the pharmacy of a reversal, fill_released and next_fill_at_ms. */
   public static final int UNDO_REVISION = 2;
+
+  /** A repeated cancel is a change, so that an undo of an earlier one can respect it. */
+  static final int REPEATED_CANCEL_REVISION = 3;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";

@@ -9,6 +9,7 @@ import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
+import io.cordon.prescriptions.PrescriptionResult.AlreadyCancelled;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
 import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
 import io.cordon.prescriptions.PrescriptionResult.Reversed;
@@ -54,7 +55,7 @@ final class PrescriptionTransaction {
           case Authorize claim -> authorizeClaim(record, claim.claimId(), claim.quantity());
           case Reverse reversal -> executeReversal(record, reversal);
           case Rebill rebill -> rebillClaim(record, rebill);
-          case Cancel _ -> new StatusOnly(setCancelled(record, true));
+          case Cancel _ -> cancelPrescription(record);
           case Reinstate _ -> new StatusOnly(setCancelled(record, false));
           case History query -> history.readPage(record, query.page());
           case Get _ -> record.describePrescription();
@@ -70,6 +71,18 @@ final class PrescriptionTransaction {
     long expiresAtMs = addSaturating(context.getLogTimeMs(), terms.validForMs());
     storeChanges(new PrescriptionRecord(terms, context.getCallerId(), expiresAtMs));
     return Status.REGISTERED;
+  }
+
+  private PrescriptionResult cancelPrescription(PrescriptionRecord record) {
+    boolean wasCancelled = record.cancelled;
+    Status status = setCancelled(record, true);
+    if (status == Status.CANCELLED
+        && wasCancelled
+        && revision >= PrescriptionService.REPEATED_CANCEL_REVISION) {
+      storeChanges(record);
+      return new AlreadyCancelled();
+    }
+    return new StatusOnly(status);
   }
 
   private Status setCancelled(PrescriptionRecord record, boolean cancelled) {

@@ -1,5 +1,6 @@
 package io.cordon.prescriptions;
 
+import io.cordon.prescriptions.PrescriptionResult.AlreadyCancelled;
 import io.cordon.prescriptions.PrescriptionResult.Approved;
 import io.cordon.prescriptions.PrescriptionResult.Claim;
 import io.cordon.prescriptions.PrescriptionResult.Found;
@@ -25,6 +26,7 @@ final class ResultFormat {
       case StatusOnly _ -> {}
       case Approved approved ->
           writer.writeLong(approved.fillNumber()).writeLong(approved.fillsRemaining());
+      case AlreadyCancelled _ -> writer.writeBoolean(true);
       case Reversed reversed -> writer.writeBoolean(reversed.fillReleased());
       case RefillTooSoon denial -> writer.writeLong(denial.nextFillAtMs());
       case InvalidArgument invalid -> writer.writeEnum(invalid.field());
@@ -53,6 +55,10 @@ final class ResultFormat {
               reader.isAtEnd() ? new StatusOnly(status) : new Reversed(reader.readBoolean());
           case REFILL_TOO_SOON ->
               reader.isAtEnd() ? new StatusOnly(status) : new RefillTooSoon(reader.readLong());
+          case CANCELLED ->
+              !reader.isAtEnd() && reader.readBoolean()
+                  ? new AlreadyCancelled()
+                  : new StatusOnly(status);
           case FOUND -> readFound(reader);
           default -> new StatusOnly(status);
         };

@@ -29,6 +29,12 @@ class RevisionTest {
   }
 
   @Test
+  void revisionTwoIsUnchanged() throws Exception {
+    assertThat(computeExecutionDigest(2))
+        .isEqualTo("35df7ff22296be8c3fcff401c9a6cc9a8f8a0ef5acca9fe39dbb2e595c57a085");
+  }
+
+  @Test
   void revisionOneAnswersTheRequestsOfRevisionTwoAsItsReleasesDid() {
     InMemoryContext context = new InMemoryContext();
     Map.of(
