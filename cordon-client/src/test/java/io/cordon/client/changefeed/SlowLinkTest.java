@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Reads a backlog over a link that the connections to all hosts share equally. */
 class SlowLinkTest implements FeedEnvironment {
   private static final int OBJECT_COUNT = 64;
-  private static final int BLOCK_COUNT = 100;
+  private static final int BLOCK_COUNT = 128;
 
   private static final class Transfer {
     long remainingBytes;
