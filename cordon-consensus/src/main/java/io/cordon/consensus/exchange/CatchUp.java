@@ -84,6 +84,7 @@ public final class CatchUp {
   private boolean behindAtLastTick;
   private boolean ownDomainAnswered;
   private long sessionEndMs;
+  private long feedUpdateMs;
 
   public CatchUp(HostContext context, LocalLog log, Peers peers) {
     this.context = context;
@@ -92,6 +93,7 @@ public final class CatchUp {
     this.peers = peers;
     this.ranking = new ServerRanking(context.domain());
     this.sessionEndMs = environment.getMonotonicTimeMs();
+    this.feedUpdateMs = sessionEndMs;
     this.snapshotCounter =
         environment
             .getMetrics()
@@ -115,6 +117,11 @@ public final class CatchUp {
       startSession(selectRandomStandby());
     }
     behindAtLastTick = server != null;
+  }
+
+  /** Records that a commit has reached this host, which is not a standby, through the feed. */
+  public void recordFeedUpdate() {
+    feedUpdateMs = environment.getMonotonicTimeMs();
   }
 
   public boolean isServer(int host) {
@@ -220,7 +227,7 @@ public final class CatchUp {
     RandomGenerator random = environment.getRandom();
     List<Integer> domains = roster.getActiveDomains();
     // An epoch change from another domain costs f + 1 verifications, and one from this domain none.
-    int pollsPerForeignPoll = ownDomainAnswered ? POLLS_PER_FOREIGN_POLL : 2;
+    int pollsPerForeignPoll = ownDomainAnswered && !isFeedStalled() ? POLLS_PER_FOREIGN_POLL : 2;
     ownDomainAnswered = false;
     int domain =
         !isStandby()
@@ -230,6 +237,12 @@ public final class CatchUp {
             : domains.get(random.nextInt(domains.size()));
     List<Integer> standbys = roster.getStandbys(domain);
     return standbys.get(random.nextInt(standbys.size()));
+  }
+
+  /** A removed standby that has missed the end of its epoch still answers, but sends no commit. */
+  private boolean isFeedStalled() {
+    return environment.getMonotonicTimeMs() - feedUpdateMs
+        >= context.cluster().getParameters().getSuspicionTimeoutMs() / 2;
   }
 
   private void checkTimeout(Session current, Peers.@Nullable Peer alternative, long nowMs) {

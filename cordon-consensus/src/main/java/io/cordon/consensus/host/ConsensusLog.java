@@ -125,6 +125,7 @@ public final class ConsensusLog {
   /** Takes the time of a commit from the feed, on a host that is not a standby. */
   public void observeLogTime(long logTimeMs) {
     log.getClock().observeFeedTime(logTimeMs);
+    handler.recordFeedUpdate();
   }
 
   /** Reports that this host is not a standby after the commit with {@code logTimeMs}. */

@@ -14,7 +14,6 @@ import io.cordon.consensus.proto.Rejection;
 import io.cordon.consensus.proto.Replicate;
 import io.cordon.consensus.proto.Resignation;
 import io.cordon.consensus.validator.Validator;
-import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -109,26 +108,15 @@ final class Failover {
 
   /** Adopts the standbys of the latest epoch. A changed list starts over with a cold start. */
   void updateStandbys() {
-    long epoch = log.getChain().getRoster().getEpoch();
-    List<Integer> latest = listStandbys(epoch);
-    while (epoch > 0 && listStandbys(epoch - 1).equals(latest)) {
-      epoch--;
-    }
-    if (!latest.equals(standbys) || epoch != acceptor.getStandbyEpoch()) {
+    StandbyList latest = StandbyList.findLatest(log, context.domain());
+    if (!latest.hosts().equals(standbys) || latest.epoch() != acceptor.getStandbyEpoch()) {
       resignRole("the list of standbys changed");
-      acceptor.setStandbyEpoch(epoch);
-      standbys = latest;
+      acceptor.setStandbyEpoch(latest.epoch());
+      standbys = latest.hosts();
       validatorHost = NO_HOST;
       ballotHost = NO_HOST;
       ticksUntilElection = standbys.indexOf(context.host()) * TICKS_PER_RANK;
     }
-  }
-
-  private List<Integer> listStandbys(long epoch) {
-    Roster roster = log.getRoster(epoch);
-    return roster.isActiveDomain(context.domain())
-        ? roster.getStandbys(context.domain())
-        : List.of();
   }
 
   /** The permission ends when this standby has recovered, so it covers one loss of state. */
@@ -397,14 +385,20 @@ final class Failover {
     if (findResignationReason(current) instanceof String reason) {
       resignRole(reason);
       expireElectionTimeout();
-    } else if (pauseMonitor.selectSuccessor(current.replicator) instanceof Integer successor) {
-      resignRole("host " + successor + " has shorter pauses");
+    } else if (selectSuccessor(current.replicator) instanceof Integer successor) {
+      resignRole("host " + successor + " reaches more domains or has shorter pauses");
       resignation.setSuccessor(successor);
     } else {
       return;
     }
     peers.sendToOwnStandbys(
         Channel.FAILOVER, ConsensusMessage.newBuilder().setResignation(resignation));
+  }
+
+  private @Nullable Integer selectSuccessor(Replicator replicator) {
+    Integer host =
+        lagMonitor.selectSuccessor(log, peers, replicator, environment.getMonotonicTimeMs());
+    return host != null ? host : pauseMonitor.selectSuccessor(replicator);
   }
 
   private @Nullable String findResignationReason(Validator current) {

@@ -4,6 +4,7 @@ import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.exchange.Peers;
 import io.cordon.consensus.log.LocalLog;
 import io.cordon.consensus.paxos.Replicator;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a lagging validator resigns. See journal/slow-validator.md. */
 final class LagMonitor {
@@ -43,11 +44,27 @@ final class LagMonitor {
     boolean inEpoch = domain < committer.getDag().getRoster().getDomainCount();
     long ownBlockLagRounds =
         inEpoch ? committer.getCommittedRound() - committer.getTipRound(domain) : 0;
-    boolean advancing = log.getProgressAgeMs() < LAG_TIMEOUT_MS / 2;
-    return (advancing && ownBlockLagRounds > MAX_OWN_BLOCK_LAG_ROUNDS)
-        || (!advancing && !peers.reachesQuorum() && replicator.hasFollowerReachingQuorum())
+    return (isAdvancing(log) && ownBlockLagRounds > MAX_OWN_BLOCK_LAG_ROUNDS)
+        || (isIsolated(log, peers) && replicator.hasFollowerReachingQuorum())
         || peers.isBehindOwnStandby(MAX_LAG_ROUNDS)
         || peers.isBehindByRounds(MAX_LAG_ROUNDS);
+  }
+
+  /** Returns the follower that replaces an isolated validator at {@code nowMs}, or null. */
+  @Nullable Integer selectSuccessor(LocalLog log, Peers peers, Replicator replicator, long nowMs) {
+    Integer successor =
+        isIsolated(log, peers)
+            ? replicator.findConnectedSuccessor(Peers.SILENCE_MS / Peers.TICK_MS)
+            : null;
+    return successor != null && tryStartHandover(nowMs) ? successor : null;
+  }
+
+  private static boolean isIsolated(LocalLog log, Peers peers) {
+    return !isAdvancing(log) && !peers.reachesQuorum();
+  }
+
+  private static boolean isAdvancing(LocalLog log) {
+    return log.getProgressAgeMs() < LAG_TIMEOUT_MS / 2;
   }
 
   void recordTick(boolean lagging, long nowMs) {

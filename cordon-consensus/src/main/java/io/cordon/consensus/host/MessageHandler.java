@@ -72,6 +72,10 @@ final class MessageHandler {
             .registerCounter("consensus_invalid_messages", "Consensus messages that were rejected");
   }
 
+  void recordFeedUpdate() {
+    catchUp.recordFeedUpdate();
+  }
+
   boolean isCatchUpServer(int host) {
     return catchUp.isServer(host);
   }

@@ -42,6 +42,9 @@ public final class LogClock {
   private long committedTimeMs;
   private long lastConfirmedMs;
 
+  /** This clock's time when it first used the latest confirmation, which a later commit ends. */
+  private long confirmationUseTimeMs;
+
   /** A plausible wall time has been used or committed, so the downtime has been counted. */
   private boolean synchronizedOnce;
 
@@ -138,13 +141,19 @@ public final class LogClock {
     } else if (started) {
       advanceTime(nowMs, wallTimeMs, minimumMs);
     }
+    boolean isNewConfirmation = confirmedMs != lastConfirmedMs;
+    boolean isConfirmationOpen = isNewConfirmation || committedTimeMs <= confirmationUseTimeMs;
     // Signing a confirmation can take longer than a short downtime did.
-    if (timeMs < confirmedMs || (started && confirmedMs > lastConfirmedMs)) {
+    if ((isConfirmationOpen && timeMs < confirmedMs)
+        || (started && confirmedMs > lastConfirmedMs)) {
       boolean plausible = wallTimeMs - confirmedMs <= Limits.MAX_CLOCK_STEP_MS;
       timeMs = Math.max(timeMs, plausible ? wallTimeMs : confirmedMs);
     }
     lastConfirmedMs = confirmedMs;
     timeMs = Math.max(timeMs, minimumMs);
+    if (isNewConfirmation) {
+      confirmationUseTimeMs = timeMs;
+    }
     monotonicTimeMs = nowMs;
     started = true;
   }

@@ -247,6 +247,10 @@ public final class Acceptor {
     if (pending.proposal().getEpoch() != current.getEpoch()) {
       return pending.proposal().getEpoch() < current.getEpoch();
     }
+    if (pending.blocks().isEmpty()) {
+      // A cold start skips this round, so the log must be able to continue without its block.
+      return current.dag.getQuorumRound() >= pending.proposal().getRound();
+    }
     List<BlockKey> missing = new ArrayList<>();
     pending.blocks().forEach(block -> missing.addAll(current.dag.findMissingParents(block)));
     pending.blocks().forEach(block -> missing.remove(block.getKey()));

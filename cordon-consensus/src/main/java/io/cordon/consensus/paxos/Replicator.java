@@ -221,12 +221,31 @@ public final class Replicator {
    */
   public boolean hasFollowerMajority(int tickCount) {
     Follower local = requireNonNull(followers.get(context.host()));
-    Predicate<Follower> eligible =
-        follower ->
-            follower.silentTickCount <= tickCount
-                && follower.latest.getBallot() == ballot
-                && (follower.latest.getRecovered() || proposal.getNumber() == 0);
+    Predicate<Follower> eligible = follower -> canElect(follower, tickCount);
     return countFollowers(eligible) - (eligible.test(local) ? 1 : 0) >= majority;
+  }
+
+  /**
+   * Returns a follower that reaches Q domains and that a majority can elect, or null. That majority
+   * includes the local standby, which needs no other domain to promise and acknowledge.
+   */
+  public @Nullable Integer findConnectedSuccessor(int tickCount) {
+    if (countFollowers(follower -> canElect(follower, tickCount)) < majority) {
+      return null;
+    }
+    return followers.entrySet().stream()
+        .filter(
+            entry ->
+                canElect(entry.getValue(), tickCount) && entry.getValue().latest.getReachesQuorum())
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean canElect(Follower follower, int tickCount) {
+    return follower.silentTickCount <= tickCount
+        && follower.latest.getBallot() == ballot
+        && (follower.latest.getRecovered() || proposal.getNumber() == 0);
   }
 
   /**

@@ -109,8 +109,23 @@ public final class ColdStart {
     }
     reports.put(domain, new Report(progress, header));
     if (!answer.getStateLost()) {
-      answers.putIfAbsent(domain, progress);
+      answers.merge(domain, progress, this::selectAnswer);
     }
+  }
+
+  /**
+   * Each answer to this ballot is a valid bound. An earlier one can name a round that was only in
+   * memory, and that a crash has lost.
+   */
+  private Progress selectAnswer(Progress earlier, Progress later) {
+    return !isReached(earlier) && (isReached(later) || Peers.isAhead(earlier, later, 0))
+        ? later
+        : earlier;
+  }
+
+  private boolean isReached(Progress answer) {
+    return log.getCurrent().committer.getTimelines().containsId(answer.getTimelineId())
+        && !Peers.isAhead(answer, log.getProgress(), 0);
   }
 
   /** Returns the first proposal of the ballot, or null while the domain must wait. */
@@ -199,9 +214,7 @@ public final class ColdStart {
     int answerCount = 0;
     Progress highest = Progress.getDefaultInstance();
     for (Map.Entry<Integer, Progress> answer : answers.entrySet()) {
-      if (roster.isActiveDomain(answer.getKey())
-          && log.getCurrent().committer.getTimelines().containsId(answer.getValue().getTimelineId())
-          && !Peers.isAhead(answer.getValue(), log.getProgress(), 0)) {
+      if (roster.isActiveDomain(answer.getKey()) && isReached(answer.getValue())) {
         answerCount++;
         highest = Peers.isAhead(answer.getValue(), highest, 0) ? answer.getValue() : highest;
       }

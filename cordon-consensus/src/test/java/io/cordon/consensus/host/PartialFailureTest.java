@@ -31,6 +31,22 @@ final class PartialFailureTest {
     assertThat(cluster.findValidator(0)).isNotEqualTo(validator);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anIsolatedValidatorIsReplacedByItsOnlyRunningFollower(int followerOffset) {
+    LogCluster cluster = startCluster();
+    int validator = cluster.findValidator(0);
+    cluster.getMachine((validator + followerOffset) % 3).crash();
+    for (int host = 3; host < 12; host++) {
+      cluster.network.setLinkBlocked(validator, host, true);
+      cluster.network.setLinkBlocked(host, validator, true);
+    }
+    cluster.runForMs(500);
+
+    cluster.waitForDomains(List.of(0, 1, 2), 5_000);
+    assertThat(cluster.findValidator(0)).isNotEqualTo(validator);
+  }
+
   @Test
   void validatorKeepsItsRoleIfItsFollowersAreCutOffToo() {
     LogCluster cluster = startCluster();

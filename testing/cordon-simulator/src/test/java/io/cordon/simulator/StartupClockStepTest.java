@@ -33,7 +33,7 @@ class StartupClockStepTest {
               simulation.cluster.startAll(simulation::createHandler);
               assertThat(
                       simulation.cluster.runUntil(
-                          () -> listStatuses().stream().allMatch(status -> status.getRound() >= 1),
+                          () -> listStatuses().stream().allMatch(status -> status.getRound() >= 2),
                           10_000))
                   .isTrue();
               assertThat(listStatuses()).allMatch(status -> status.getCommitIndex() == 0);
