@@ -9,6 +9,6 @@
 
 **Fix.** A lower or reached answer replaces one that the log has not reached; all answers follow the restart, so each is a valid bound. A proposal without blocks is accepted only once the local DAG has a quorum in its round, and is stored after those blocks.
 
-**Test.** `ColdStartCrashTest`, whose two cases stalled without the fixes. The first form of case 1 passed, because the answering domain was the last to propose and so had stored the round. It now tries each domain.
+**Test.** `ColdStartCrashTest`, whose two cases stalled without the fixes. Three forms of case 1 with real crashes passed without the fix, because a surviving domain had stored the round. The test now raises the round of the first answer itself.
 
 **Cost.** A follower that lags acknowledges a cold start only after its catch-up.

@@ -380,7 +380,7 @@ public final class ClusterStateMachine {
     payload
         .getResignedReplicaIdsList()
         .forEach(replicaId -> viewChanges.applyResignation(domain, replicaId));
-    payload.getHostReportsList().forEach(report -> suspicion.applyHostReport(domain, report));
+    payload.getHostReportsList().forEach(report -> suspicion.applyHostReport(block, report));
     payload.getDrainRequestsList().forEach(request -> suspicion.applyDrainRequest(domain, request));
     payload
         .getMemoryReportsList()
@@ -397,7 +397,7 @@ public final class ClusterStateMachine {
     }
     payload
         .getChangeFragmentsList()
-        .forEach(fragment -> operatorChanges.applyFragment(domain, fragment));
+        .forEach(fragment -> operatorChanges.applyFragment(block, fragment));
   }
 
   private void applyStatements(int blockIndex, int domain, Payload payload) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -17,15 +18,24 @@ import java.util.List;
 
 /** Signs operator changes and commits them through a {@link LogDriver}. */
 record ChangeDriver(LogDriver driver) {
-  /** Returns the recorded error. */
+  /** Returns the recorded error. The next commit reports the added hosts as running. */
   String applyChange(OperatorChange.Builder change) {
+    int hostCount = driver.clusterState.getRoster().getHostCount();
     submitChange(signChange(List.of(0, 1), change));
+    reportHostsFrom(hostCount);
     return driver.records.stream()
         .filter(ManagementRecord::hasOperatorChange)
         .toList()
         .getLast()
         .getOperatorChange()
         .getError();
+  }
+
+  void reportHostsFrom(int firstHost) {
+    Roster roster = driver.clusterState.getRoster();
+    for (int host = firstHost; host < roster.getHostCount(); host++) {
+      driver.getPayload(roster.getDomainOf(host)).addHostReportsBuilder().setHost(host);
+    }
   }
 
   /** Removes the host of each replica in its own change, which must be accepted. */

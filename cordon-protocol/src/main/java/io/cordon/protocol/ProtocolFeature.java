@@ -77,6 +77,15 @@ public enum ProtocolFeature {
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4),
 
+  /** An added host is down until its domain reports it. */
+  UNHEARD_HOSTS(5),
+
+  /** A report in a block that is far ahead of log time convicts its host only after a delay. */
+  DELAYED_HOST_CONVICTIONS(5),
+
+  /** An operator change's expiry is not checked against a log time that is known to be old. */
+  CURRENT_CHANGE_EXPIRY(5),
+
   /** Order entries mark the heights of an older jar that no earlier release has executed. */
   REQUEST_ISOLATION(5),
   /** An object orders no request until f + 1 domains have held its state, unless that is waived. */

@@ -6,6 +6,7 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
+import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.upgrade.ReleasedSchemas;
@@ -51,19 +52,34 @@ public final class OperatorChanges {
 
   /** Checks the sequence number and signatures, not the actions. */
   public void verifyChange(SignedOperatorChange signedChange) throws InvalidMessageException {
-    checkSequence(signedChange.getChange());
+    checkSequence(signedChange.getChange(), state.getLogTimeMs(), /* clockAhead= */ false);
     verifySignatures(signedChange);
   }
 
-  private void checkSequence(OperatorChange change) throws InvalidMessageException {
+  /**
+   * {@code timestampMs} and {@code clockAhead} are the submitting domain's. They show a stall or a
+   * downtime before log time does, and wrong values affect only that domain's copy of the change.
+   */
+  private void checkSequence(OperatorChange change, long timestampMs, boolean clockAhead)
+      throws InvalidMessageException {
+    boolean needsCurrentTime =
+        state.isEnabled(ProtocolFeature.CURRENT_CHANGE_EXPIRY)
+            && change.getExpiryMs() != 0
+            && !(change.getActionsCount() == 1 && change.getActions(0).hasConfirmTimeMs());
+    long timeMs =
+        needsCurrentTime ? Math.max(timestampMs, state.getLogTimeMs()) : state.getLogTimeMs();
     ChangeLedgers.checkChange(
-        state.operators.getLedger(), change, state.operators.getSequence(), state.getLogTimeMs());
+        state.operators.getLedger(), change, state.operators.getSequence(), timeMs);
+    if (needsCurrentTime && (clockAhead || state.progress.getTimeUnconfirmed())) {
+      throw new InvalidMessageException(
+          "log time is unconfirmed, so the change may have expired; first apply a change whose only action is confirm_time");
+    }
   }
 
   /** Correct domains post copies of a change that another domain's copy has preceded. */
-  private boolean hasValidSequence(OperatorChange change) {
+  private boolean hasValidSequence(OperatorChange change, DomainBlock block) {
     try {
-      checkSequence(change);
+      checkSequence(change, block.timestampMs(), state.domains.get(block.domain()).getClockAhead());
       return true;
     } catch (InvalidMessageException e) {
       return false;
@@ -108,8 +124,8 @@ public final class OperatorChanges {
   }
 
   /** A fragment that does not continue the domain's buffer discards it. */
-  public void applyFragment(int domain, ChangeFragment fragment) {
-    DomainRecord.Builder record = state.domains.get(domain);
+  public void applyFragment(DomainBlock block, ChangeFragment fragment) {
+    DomainRecord.Builder record = state.domains.get(block.domain());
     ByteString prefix = fragment.getOffset() == 0 ? ByteString.EMPTY : record.getChangePrefix();
     ByteString encoding = prefix.concat(fragment.getData());
     record.clearChangePrefix();
@@ -118,14 +134,15 @@ public final class OperatorChanges {
       return;
     }
     if (fragment.getLast()) {
-      applySubmission(record, encoding);
+      applySubmission(block, encoding);
     } else {
       record.setChangePrefix(encoding);
     }
   }
 
   /** A domain that posts a forged change has its changes ignored for a while. */
-  private void applySubmission(DomainRecord.Builder record, ByteString encoding) {
+  private void applySubmission(DomainBlock block, ByteString encoding) {
+    DomainRecord.Builder record = state.domains.get(block.domain());
     if (state.operators.hasPendingChange()
         || state.getActiveMs() < record.getNextOperatorCheckMs()) {
       return;
@@ -134,7 +151,7 @@ public final class OperatorChanges {
       SignedOperatorChange change =
           ReleasedSchemas.parseMessage(
               SignedOperatorChange.parser(), encoding, state.operators.getProtocolVersion());
-      if (hasValidSequence(change.getChange())) {
+      if (hasValidSequence(change.getChange(), block)) {
         verifySignatures(change);
         state.operators.setPendingChange(change);
       }

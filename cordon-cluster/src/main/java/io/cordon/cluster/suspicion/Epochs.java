@@ -50,6 +50,10 @@ public final class Epochs {
     for (int host = 0; host < roster.getHostCount(); host++) {
       if (!roster.isActiveHost(host)) {
         state.hosts.get(host).clearDown().clearDraining();
+      } else if (host >= previous.getHostCount()
+          && state.isEnabled(ProtocolFeature.UNHEARD_HOSTS)) {
+        // Its grace period delays a conviction, but no change may rely on it before it is heard.
+        state.hosts.get(host).setDown(true);
       }
     }
     for (int domain = 0; domain < roster.getDomainCount(); domain++) {

@@ -103,7 +103,8 @@ public final class Suspicion {
     }
   }
 
-  public void applyHostReport(int domain, HostReport report) {
+  public void applyHostReport(DomainBlock block, HostReport report) {
+    int domain = block.domain();
     if (!state.isHostOfDomain(report.getHost(), domain)) {
       applyCatchUpReport(domain, report);
       return;
@@ -114,6 +115,7 @@ public final class Suspicion {
       state.changes.markGlobalStateChanged();
       if (report.getDown()) {
         state.changes.downHosts.add(report.getHost());
+        delayConviction(block, host);
       } else {
         recordHostHeard(host);
       }
@@ -297,6 +299,22 @@ public final class Suspicion {
             domain.getLastHeardMs(),
             domain.getLastHeardMs() + timeouts.suspicionMs);
     return Math.max(aliveMs + timeouts.suspicionMs, domain.getGraceEndMs());
+  }
+
+  /**
+   * The first commits after a stall have the log time of its start, so the gap that starts the
+   * grace period follows a report from {@code block} by a few commits.
+   */
+  private void delayConviction(DomainBlock block, HostRecord.Builder host) {
+    long delayMs =
+        Math.max(
+            timeouts.maxLagMs,
+            (Restarts.LOG_TIME_LAG_COMMITS + 1L)
+                * state.cluster.getParameters().getIdleRoundIntervalMs());
+    if (state.isEnabled(ProtocolFeature.DELAYED_HOST_CONVICTIONS)
+        && block.timestampMs() - timeouts.maxLagMs > state.getLogTimeMs()) {
+      host.setGraceEndMs(Math.max(host.getGraceEndMs(), state.getActiveMs() + delayMs));
+    }
   }
 
   private void convictSilentHosts(List<Integer> hosts, Cause cause) {

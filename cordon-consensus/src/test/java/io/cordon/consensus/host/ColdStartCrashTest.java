@@ -1,5 +1,7 @@
 package io.cordon.consensus.host;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -7,6 +9,7 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,32 +19,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ColdStartCrashTest {
   private final AtomicBoolean isSent = new AtomicBoolean();
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void anAnswerWithARoundThatNoDiskHasIsReplacedByALowerOne(int stoppedDomain) {
+  /** The first answer of domain 1 names a round whose blocks no host has after the crashes. */
+  @Test
+  void anAnswerWithARoundThatNoDiskHasIsReplacedByALowerOne() {
     LogCluster cluster = startWithoutFirstDomain(1);
-    SimulatedNetwork.Filter filter =
+    cluster.crashDomain(3);
+    cluster.network.addFilter(
         (sender, receiver, channel, message) -> {
-          if (receiver != 0 || sender == 0) {
+          ConsensusMessage.Builder parsed =
+              Messages.parseTrusted(ConsensusMessage.parser(), message).toBuilder();
+          if (sender != 1
+              || receiver != 0
+              || !parsed.hasColdStartAnswer()
+              || isSent.getAndSet(true)) {
             return true;
           }
-          return sender == stoppedDomain % 3 + 1
-              && channel == Channel.CONSENSUS
-              && Messages.parseTrusted(ConsensusMessage.parser(), message).hasColdStartAnswer()
-              && !isSent.getAndSet(true);
-        };
-    cluster.network.addFilter(filter);
+          parsed.getProgressBuilder().setQuorumRound(parsed.getProgress().getQuorumRound() + 1);
+          cluster.injectMessage(sender, receiver, channel, parsed.build().toByteString());
+          return false;
+        });
+    cluster.runForMs(1_000);
+
     cluster.getMachine(0).restart();
-    cluster.waitUntil(isSent::get, 5_000);
-    cluster.runForMs(5);
-    List.of(1, 2, 3).forEach(cluster::crashDomain);
-    cluster.network.removeFilter(filter);
 
-    List<Integer> domains =
-        LogCluster.listRange(0, 4).stream().filter(domain -> domain != stoppedDomain).toList();
-    domains.subList(1, 3).forEach(host -> cluster.getMachine(host).restart());
-
-    cluster.waitForDomains(domains, 5_000);
+    cluster.waitForDomains(List.of(0, 1, 2), 5_000);
+    assertThat(isSent).isTrue();
   }
 
   @ParameterizedTest

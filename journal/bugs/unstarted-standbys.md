@@ -1,0 +1,13 @@
+# `set_standbys` accepted hosts that had never started
+
+**Found by** a model, on real processes. The change stalled the log, so no change could undo it.
+
+**Cause.** The check counts every host that is not down, and a host that was never heard was reported down only after its grace period.
+
+**Fix.** From protocol version 5, an added host is down until its domain reports it. Its conviction still waits for the grace period.
+
+**Test.** `HostReportTest.addedHostsBecomeTheStandbysOfTwoDomainsOnlyAfterTheyAreHeard` failed without it. `ChangeDriver` now reports added hosts, as a validator does.
+
+**Not covered.** A host of the genesis that has never started counts as up during the cluster's first grace period.
+
+**Cost.** An added host gets copies only after it has started.
