@@ -17,6 +17,6 @@
 
 **What remains.** With fewer than f + 2 correct copies, the members of a failed object can still be displaced, without a purgatory. A witness cannot tell 7 correct copies that have stopped, beside 13 that deny it, from 7 hostile ones that pretend to. A hostile member can also void a signed recovery by resigning.
 
-**Test.** `FailedObjectProbeTest`, for a service that fails, one that does not return and one that diverges.
+**Test.** `FailedObjectProbeTest`, for a service that fails, one that does not return and one that diverges. All three failed without the stop reasons. The finder's script passes for a stack overflow. Its diverging variant relied on a random IV, which no longer differs between hosts, so only the simulator covers divergence.
 
 **Cost.** None without probes. A member's reason causes one message to each copy, at most once a second for each object and witness, and twice a second for each domain of such members.
