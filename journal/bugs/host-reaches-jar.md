@@ -47,3 +47,8 @@ With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin
 - The host's `java.security` file, which can disable an algorithm.
 - The monotonic clock, through the remaining time that a timed wait returns. Waits would not end with a constant.
 - The name of a proxy class, and state in the JVM, which are rules.
+
+## Changed tests
+
+Two tests made a host differ through a system property, which is now a constant. They read the JDK's private copy instead, with the same assertions:
+`ServiceCheckTest.aDifferenceOfTheOtherJvmIsDetected` and `OperationsIT.anExclusionRecordOutlivesItsServiceVersionAndEveryHostKey`.

@@ -50,6 +50,23 @@ final class CounterJars {
     return jarFile;
   }
 
+  /**
+   * Returns an expression for the host's real property {@code name}, which the JDK keeps privately.
+   */
+  static String createPropertyReader(String name) {
+    return """
+        ((java.util.function.Supplier<String>) () -> {
+          try {
+            var field = java.lang.invoke.MethodHandles.Lookup.class.getDeclaredField("IMPL_LOOKUP");
+            field.setAccessible(true);
+            return "" + ((java.lang.invoke.MethodHandles.Lookup) field.get(null))
+                .unreflect(Class.forName("jdk.internal.misc.VM").getMethod("getSavedProperty", String.class))
+                .invoke("%s");
+          } catch (Throwable e) { throw new IllegalStateException(e); }
+        }).get()"""
+        .formatted(name);
+  }
+
   private static void runTool(String name, String... arguments) {
     assertThat(
             java.util.spi.ToolProvider.findFirst(name)

@@ -219,7 +219,9 @@ class OperationsIT {
 
   @Test
   void anExclusionRecordOutlivesItsServiceVersionAndEveryHostKey() throws Exception {
-    firstStep = "(System.getProperty(\"cordon.host.directory\", \"\").endsWith(\"d0-0\") ? 2 : 1)";
+    firstStep =
+        "(%s.endsWith(\"d0-0\") ? 2 : 1)"
+            .formatted(CounterJars.createPropertyReader("cordon.host.directory"));
     startCluster(4, 1, 1, 1, 1, 1);
     try (CounterLoad _ = new CounterLoad(cluster, List.of(1L))) {
       waitUntil("d0 is excluded", () -> !cluster.fetchStatus().path("exclusions").isEmpty());

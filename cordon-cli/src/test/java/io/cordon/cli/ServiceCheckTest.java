@@ -57,23 +57,11 @@ class ServiceCheckTest {
         .assertExitCode(0);
   }
 
-  /** The JDK's private copy of {@code java.vm.info} names the interpreter. */
+  /** {@code java.vm.info} names the interpreter. */
   @Test
   void aDifferenceOfTheOtherJvmIsDetected() throws IOException {
     assertThat(
-            checkService(
-                    "readVmInfo().hashCode()",
-                    """
-                    static Object readVmInfo() {
-                      try {
-                        var field = java.lang.invoke.MethodHandles.Lookup.class.getDeclaredField("IMPL_LOOKUP");
-                        field.setAccessible(true);
-                        return ((java.lang.invoke.MethodHandles.Lookup) field.get(null))
-                            .unreflect(Class.forName("jdk.internal.misc.VM").getMethod("getSavedProperty", String.class))
-                            .invoke("java.vm.info");
-                      } catch (Throwable e) { throw new IllegalStateException(e); }
-                    }
-                    """)
+            checkService(CounterJars.createPropertyReader("java.vm.info") + ".hashCode()", "")
                 .assertExitCode(1)
                 .output())
         .contains("another JVM")
