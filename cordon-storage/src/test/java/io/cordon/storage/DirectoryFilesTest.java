@@ -3,6 +3,7 @@ package io.cordon.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -62,6 +63,17 @@ class DirectoryFilesTest {
       assertThat(files.listFiles()).containsOnlyKeys("file2");
       assertContent(files, 2);
     }
+  }
+
+  @Test
+  void aLinkedFileCountsOnce() throws IOException {
+    StateDirectories states = new StateDirectories(directory);
+    try (StoreFiles source = states.openDirectory(1);
+        StoreFiles target = states.openDirectory(2)) {
+      source.writeBytes("file", 0, ByteBuffer.allocate(100));
+      target.linkFile(source, "file");
+    }
+    assertThat(states.countFileBytes()).isEqualTo(100);
   }
 
   private DirectoryFiles openFiles() {

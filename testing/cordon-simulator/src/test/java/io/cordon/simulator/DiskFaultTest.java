@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedStateDisk;
+import io.cordon.node.Node;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import java.util.Collections;
@@ -192,6 +193,27 @@ class DiskFaultTest {
           cluster.waitForReceipt(5_000);
           applyToFaultyDisks(disk -> disk.setFull(false));
           waitForSnapshot(0);
+          assertUnchanged(members);
+        });
+  }
+
+  @Test
+  void aHostThatIsShortOfSpaceSaysSoAndNoRequestFails() {
+    cluster.runSteps(
+        () -> {
+          List<Member> members = cluster.getGroup().getView().getMembersList();
+          Node node = cluster.getHost(0).getHandler(Node.class);
+          long startMs = cluster.getTimeMs();
+          applyToFaultyDisks(disk -> disk.setCapacityBytes(disk.countBytes() + (4 << 20)));
+          cluster.waitUntil(
+              "the host reports its disk",
+              () -> node.getStatus().getNotReadyReason().contains("short of space"),
+              12_000);
+          cluster.assertNoFailureSince(startMs);
+
+          applyToFaultyDisks(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
+          cluster.waitUntil(
+              "the host is ready", () -> node.getStatus().getNotReadyReason().isEmpty(), 12_000);
           assertUnchanged(members);
         });
   }
