@@ -8,6 +8,6 @@
 
 **Tests.** `RunningCopyChecksTest.noHostIsRemovedWhileTooFewStandbysHaveTheHistory` fails without the fix, and `HostMaintenanceTest` covers the report.
 
-**Not covered.** A standby that is unreachable or runs 0.2.0 counts as complete. [Evidence](ready-without-evidence.md) was added later.
+**Not covered.** A standby that runs 0.2.0 counts as complete. An unreachable one [no longer does](evidence-holders.md). [Evidence](ready-without-evidence.md) was added later.
 
 **Cost.** One status field. A removal waits about 2 s for each MiB of history, by the rate of the copy.

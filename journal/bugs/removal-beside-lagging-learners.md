@@ -26,5 +26,6 @@ The count of complete copies stays, because after an upgrade or a restore the se
 **Cost.** One change for each domain, and one empty batch for each idle object. An object that cannot settle blocks removals in a second domain. `prepare` and `submit` wait for the checkpoint, so scripts with consecutive changes keep working.
 
 **Test.** `LaggingLearnerRemovalTest` failed without the budget. `RemovalBudgetTest` has its edges, consecutive changes included.
-Three forms of a simulation that removes the two learners in separate changes lost no write even without the budget. The reason is unknown.
+Three forms of a simulation that removes the two learners in separate changes lost no write even without the budget. A later experiment without the budget lost no write while transfers ran between the two changes, and lost writes when they were blocked, as with a large state.
+So other hosts copy a small state from the remaining holder in between. `writesReadBackAfterOperatorsTryToRemoveThoseHostsInTurn` is the blocked form.
 Two cases of `LearnerRemovalTest` and one of `HostRemovalTest` required that one change remove hosts of three to five domains. They now remove the same hosts in turn, and their refusals are unchanged. The last, and `EndorsementTest.endorsementsStartWhenAGroupShrinksToAQuorumOfF`, also allow the loss when they shrink a group below f + 2 copies.

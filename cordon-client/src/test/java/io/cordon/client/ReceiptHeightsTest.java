@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights.Assumption;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -79,6 +80,16 @@ class ReceiptHeightsTest {
         "a a a a a a a",
         1,
         endorsed.toBuilder().setResultDigests(0, ByteString.EMPTY).build());
+  }
+
+  /** Height 2 has a receipt, but its correct endorsers have restarted and report no result. */
+  @Test
+  @ExpectedFailure(
+      reason = "Endorsers keep no durable record of their results",
+      messagePattern = "last kept height")
+  void aRecoveryOfACapturedGroupKeepsAHeightWhoseEndorsersHaveRestarted() {
+    assertLastKeptHeight(
+        Assumption.UNCAPTURED, 40, "a a a a a a a", 2, EndorserResults.getDefaultInstance());
   }
 
   private static void assertLastKeptHeight(

@@ -85,13 +85,15 @@ public final class RunningCopyChecks {
                 domain ->
                     current.getStandbys(domain).stream()
                         .filter(planned::isActiveHost)
-                        .map(host -> statuses.getOrDefault(host, HostStatus.getDefaultInstance()))
-                        .anyMatch(status -> status.getMissingRecordCount() == 0))
+                        .anyMatch(
+                            host ->
+                                statuses.get(host) instanceof HostStatus status
+                                    && status.getMissingRecordCount() == 0))
             .count();
     int requiredCount = Math.min(current.getMaxFaulty(), planned.getMaxFaulty()) + 1;
     if (holderCount < requiredCount) {
       throw new InvalidMessageException(
-          "the remaining standbys of at most %d domains have the whole management history and the evidence of all exclusions, expected at least %d; try again when they have copied them",
+          "the remaining standbys of %d domains report the whole management history and the evidence of all exclusions, expected at least %d; try again when they have copied them, from a machine that reaches them",
           holderCount, requiredCount);
     }
   }

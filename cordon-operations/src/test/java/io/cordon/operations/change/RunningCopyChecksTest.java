@@ -34,6 +34,12 @@ class RunningCopyChecksTest {
 
   @BeforeEach
   void prepareRemoval() {
+    roster
+        .getActiveDomains()
+        .forEach(
+            domain ->
+                statuses.put(
+                    roster.getStandbys(domain).getFirst(), HostStatus.getDefaultInstance()));
     change
         .addActionsBuilder()
         .setRemoveHost(roster.getHost(view.getMembers(0).getHost()).getName());
@@ -72,6 +78,15 @@ class RunningCopyChecksTest {
     assertThatCode(this::validateChange).doesNotThrowAnyException();
     statuses.put(roster.getStandbys(2).getFirst(), incomplete);
     assertThatThrownBy(this::validateChange).hasMessageContaining("management history");
+  }
+
+  @Test
+  void aStandbyThatDoesNotAnswerIsNoHolderOfTheHistory() {
+    List.of(0, 1).forEach(domain -> statuses.remove(roster.getStandbys(domain).getFirst()));
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
+
+    statuses.remove(roster.getStandbys(2).getFirst());
+    assertThatThrownBy(this::validateChange).hasMessageContaining("evidence of all exclusions");
   }
 
   private void validateChange() throws InvalidMessageException {

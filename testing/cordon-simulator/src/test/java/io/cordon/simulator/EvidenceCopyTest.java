@@ -26,6 +26,8 @@ import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seven domains have two hosts each, and the even hosts are the standbys. Domains 0 and 1
@@ -75,6 +77,23 @@ class EvidenceCopyTest {
           simulation.runForMs(4_000);
           assertThat(simulation.getClusterState().getRoster().isStandby(EMPTIED_HOST)).isFalse();
           assertCopyAwaited(/* suppliesInvalidCopy= */ false);
+        });
+  }
+
+  /**
+   * The accused is one of the f hostile domains and cannot corroborate, so two corroborators are
+   * correct.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void evidenceSurvivesTheDiskLossOfACorroboratorBeforeAnyCopy(int host) {
+    dropsCopies = true;
+    runAfterExclusion(
+        () -> {
+          replaceDisk(host);
+          dropsCopies = false;
+          waitUntilReady(host, 20_000);
+          assertThat(queryMissingRecordCount(host)).isZero();
         });
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.Channel;
@@ -17,25 +18,71 @@ class LaggingLearnerRemovalTest {
   void writesReadBackAfterOperatorsTryToRemoveTheOnlyCorrectHostsThatHaveThem() {
     cluster.runSteps(
         () -> {
-          cluster.waitForSettling(10_000);
-          cluster.addFilter(
-              (sender, _, channel, _) -> channel != Channel.TRANSFER || !cluster.isHostile(sender));
-          List<SimulatedHost> learners =
-              cluster.getGroup().getCandidatesList().stream()
-                  .map(learner -> cluster.getHost(learner.getHost()))
-                  .toList();
-          List<SimulatedHost> laggingLearners = learners.subList(2, learners.size());
-          laggingLearners.forEach(SimulatedHost::crash);
-          // They are reported down only after the suspicion timeout of 4 s.
-          simulation.runForMs(3_000);
+          List<SimulatedHost> learners = crashThreeLearners();
 
           tryRemoveHosts(learners.subList(0, 2));
           cluster.listHostileHosts().forEach(SimulatedHost::eraseDisk);
-          laggingLearners.forEach(SimulatedHost::restart);
+          learners.subList(2, learners.size()).forEach(SimulatedHost::restart);
         });
   }
 
+  /**
+   * Transfers from the two correct holders do not end between the changes, as with a large state.
+   */
+  @Test
+  void writesReadBackAfterOperatorsTryToRemoveThoseHostsInTurn() {
+    cluster.runSteps(
+        () -> {
+          List<SimulatedHost> learners = crashThreeLearners();
+          Runnable unblock = blockTransfers();
+          tryRemoveHosts(learners.subList(0, 1));
+          simulation.runForMs(500);
+          tryRemoveHosts(learners.subList(1, 2));
+          cluster.listHostileHosts().forEach(SimulatedHost::eraseDisk);
+          unblock.run();
+          learners.subList(2, learners.size()).forEach(SimulatedHost::restart);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A removal leaves one correct holder until a later checkpoint has settled",
+      messagePattern = "reads have no receipt")
+  void writesReadBackAfterARemovalAndTheDiskLossOfTheOtherCorrectHolder() {
+    cluster.runSteps(
+        () -> {
+          List<SimulatedHost> learners = crashThreeLearners();
+          Runnable unblock = blockTransfers();
+          tryRemoveHosts(learners.subList(0, 1));
+          learners.get(1).eraseDisk();
+          cluster.listHostileHosts().forEach(SimulatedHost::eraseDisk);
+          unblock.run();
+          learners.subList(1, learners.size()).forEach(SimulatedHost::restart);
+        });
+  }
+
+  private Runnable blockTransfers() {
+    return cluster.addFilter((_, _, channel, _) -> channel != Channel.TRANSFER);
+  }
+
+  /** Returns all learners. Only the first two have the writes of the last three seconds. */
+  private List<SimulatedHost> crashThreeLearners() {
+    cluster.waitForSettling(10_000);
+    cluster.addFilter(
+        (sender, _, channel, _) -> channel != Channel.TRANSFER || !cluster.isHostile(sender));
+    List<SimulatedHost> learners =
+        cluster.getGroup().getCandidatesList().stream()
+            .map(learner -> cluster.getHost(learner.getHost()))
+            .toList();
+    List<SimulatedHost> laggingLearners = learners.subList(2, learners.size());
+    laggingLearners.forEach(SimulatedHost::crash);
+    // They are reported down only after the suspicion timeout of 4 s.
+    simulation.runForMs(3_000);
+    return learners;
+  }
+
   private void tryRemoveHosts(List<SimulatedHost> hosts) {
+    long sequence = simulation.getClusterState().getGlobalState().getOperatorSequence();
     simulation.faults.sendOperatorChange(
         hosts.stream()
             .map(host -> simulation.getClusterState().getRoster().getHost(host.getIndex()))
@@ -43,7 +90,7 @@ class LaggingLearnerRemovalTest {
             .toArray(OperatorAction[]::new));
     cluster.waitUntil(
         "the change is recorded",
-        () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > 0,
+        () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > sequence,
         5_000);
     hosts.stream()
         .filter(host -> !simulation.getClusterState().getRoster().isActiveHost(host.getIndex()))
