@@ -46,3 +46,10 @@ Every handler on the history's paths, and what an error leads to.
 ## The simulator
 
 `CHANGE_HISTORY_IS_DURABLE` parses the durable files itself and compares them with the sequential replay, every 2 s and at the end of each seed. The run that erases all copies but one allows a loss, because that copy can be a new one.
+
+## Checks
+
+- The first test of damage inside a span passed on the old code. The simulated crash had deleted the unsynced index, so the start scanned the file and found the damage.
+- Four managers of the real 0.4.0 build wrote 3,000 changes into sealed and unsealed files. After the upgrade the feed had the same lines, and again after each disk was replaced as soon as the previous host was ready.
+- Not tested: the pause of execution at 32 MiB, beyond the store's signal; the audit that follows the first pass; the delayed deletion of a retired copy; a failed read of the head.
+- Retention is in log time, so a downtime longer than the retention expires the whole history once the time is confirmed. That is unchanged.
