@@ -9,4 +9,5 @@
 | A reload beside a request with a token and a certificate | 401 for about 1 in 100,000 | The two lookups read different snapshots | One read | `aReloadRejectsNoCallerThatPresentsBothCredentials` |
 | A TLS session from before the first `NAME.crt` is resumed | 401 for up to a day | A resumption requests no certificate | A new TLS context then | `aSessionFromBeforeTheFirstClientCertificateIsNotResumed` |
 | The disk is full when a token is created | The empty file disabled its caller for good | A failed write left its file | It is deleted. A kill at that instant still leaves it, with an error that names it. | `FilesTest.aFailedWriteLeavesNoPrivateFile` |
+| A named pipe is in the key directory | Reloads stopped silently, so a deleted token stayed valid | Its read blocked for ever | Only regular files are read there | `SharedGatewayTest.aNamedPipeInTheKeyDirectoryDisablesOnlyItsCaller` |
 | `OTEL_EXPORTER_OTLP_ENDPOINT` is empty | No start | Only null counted as unset | Blank counts too | `RequestTracingTest.anEmptyEndpointVariableIsUnset` |

@@ -7,6 +7,8 @@
 | No halt | Its position in the log was in memory only. After a restart only the order hashes could show the conflict, and peers prune those. | `FeedPosition` stores the position before the order entries that came with it. A page lists all 64 timelines, so later restarts of the others hide nothing. |
 | No backup | A backup needs a certified cluster state, for the clients, the keys and the service, and only standbys had one | `StateProofCopy` keeps one on every other host, and `backup --source` uses it if no standby answers |
 
+A model broke the first fix: a former standby preferred the state of its demotion to its renewed copy, so a restore revived a revoked client. The later of the two is now served (`aFormerStandbySuppliesNoOlderClusterState`).
+
 **Rejected on paper.** Telling operators to start a rolled-back standby gives the backup the other history's clients. A backup that starts from the genesis file would revive revoked keys.
 
 **Still open.** Only that host halts. The others continue without the writes until operators react to its exit, because no domain believes one host of another, and the stored cluster state says nothing about timelines. Making them halt needs a certificate of a commit after the fork on every host, which was not built. `RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` is the expected failure.

@@ -9,6 +9,8 @@
 | `--cursor` names a symbolic link | Each deployment repeated every line | The rename replaced the link | `JsonFiles` writes the target |
 | `--until` in the future | Exit status 0 for an incomplete interval | Nothing compared it with the watermark | Exit status 1 |
 
+The first fix took a socket, which is what Node.js gives a child, for always empty. A model then lost 90 of 100 lines through one. Its send queue is now read with `SIOCOUTQ` (`linesThatASocketsReaderHadNotReadAreRepeated`).
+
 **Options for the pipe,** compared on paper.
 
 | option | verdict |

@@ -182,7 +182,7 @@ final class GatewayCommand implements Callable<Integer> {
   private List<CallerFiles> listCallerFiles() throws IOException {
     return hasKeyDirectory
         ? CallerFiles.listDirectory(keyPath)
-        : List.of(new CallerFiles(keyPath, getTokenFile(), null));
+        : List.of(new CallerFiles(keyPath, getTokenFile(), null, /* isShared= */ false));
   }
 
   private Path getRevocationFile() {

@@ -68,6 +68,27 @@ class ConsumerFaultIT {
   }
 
   @Test
+  void linesThatASocketsReaderHadNotReadAreRepeated() throws Exception {
+    Path cursor = createCursor();
+    registerPrescriptions(10);
+    // The parent reads one byte. It gives the command time to end, and then closes the socket.
+    String parent =
+        """
+        import socket, subprocess, sys, time
+        reader, writer = socket.socketpair()
+        child = subprocess.Popen(sys.argv[1:], stdout=writer)
+        reader.recv(1)
+        time.sleep(3)
+        reader.close()
+        sys.exit(child.wait())
+        """;
+    Process failed = startCommand("changefeed --cursor " + cursor, "python3", "-c", parent);
+
+    assertThat(awaitExit(failed)).isEqualTo(1);
+    assertThat(readChanges(cursor)).hasSize(10);
+  }
+
+  @Test
   void sigtermRepeatsNoLineForASlowReader() throws Exception {
     Path cursor = createCursor();
     registerPrescriptions(3_000);
@@ -193,7 +214,7 @@ class ConsumerFaultIT {
         .assertExitCode(0);
   }
 
-  private Process startCommand(String command) throws IOException {
+  private Process startCommand(String command, String... launcher) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
@@ -204,6 +225,7 @@ class ConsumerFaultIT {
             System.getProperty("java.class.path"),
             CordonCommand.class.getName());
     builder.command().addAll(List.of((command + " --genesis " + cluster.genesis).split(" ")));
+    builder.command().addAll(0, List.of(launcher));
     processes.add(builder.redirectError(ProcessBuilder.Redirect.DISCARD).start());
     return processes.getLast();
   }

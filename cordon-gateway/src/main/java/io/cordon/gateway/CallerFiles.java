@@ -3,6 +3,7 @@ package io.cordon.gateway;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Ed25519;
+import io.cordon.protocol.files.FileChecks;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.KeyFile;
 import io.cordon.protocol.files.TextFiles;
@@ -22,8 +23,13 @@ import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one caller. An absent {@code tokenFile} is created when it is read. */
-public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path certificateFile) {
+/**
+ * The files of one caller. An absent {@code tokenFile} is created when it is read.
+ *
+ * @param isShared other callers wait for the read, so the files must not be pipes, which can block
+ */
+public record CallerFiles(
+    Path keyFile, @Nullable Path tokenFile, @Nullable Path certificateFile, boolean isShared) {
   private static final int MAX_CERTIFICATE_BYTES = 64 << 10;
   private static final String KEY_SUFFIX = ".key";
 
@@ -53,13 +59,19 @@ public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path
   }
 
   List<FileVersion> readVersions() {
-    return Stream.of(keyFile, tokenFile, certificateFile)
-        .filter(Objects::nonNull)
-        .map(FileVersion::readVersion)
-        .toList();
+    return listPaths().stream().map(FileVersion::readVersion).toList();
+  }
+
+  private List<Path> listPaths() {
+    return Stream.of(keyFile, tokenFile, certificateFile).filter(Objects::nonNull).toList();
   }
 
   Content readContent(ClusterIdentity cluster) throws IOException {
+    for (Path file : listPaths()) {
+      if (isShared && FileChecks.isPresent(file) && !FileChecks.isRegularFile(file)) {
+        throw new InvalidFileException(file, "is not a regular file");
+      }
+    }
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     return new Content(
         new Caller(Ed25519.INSTANCE.derivePublicKey(privateKey), cluster.createSigner(privateKey)),
@@ -72,8 +84,11 @@ public record CallerFiles(Path keyFile, @Nullable Path tokenFile, @Nullable Path
     Path certificateFile = replaceKeySuffix(keyFile, ".crt");
     return existingFiles.contains(certificateFile)
         ? new CallerFiles(
-            keyFile, existingFiles.contains(tokenFile) ? tokenFile : null, certificateFile)
-        : new CallerFiles(keyFile, tokenFile, null);
+            keyFile,
+            existingFiles.contains(tokenFile) ? tokenFile : null,
+            certificateFile,
+            /* isShared= */ true)
+        : new CallerFiles(keyFile, tokenFile, null, /* isShared= */ true);
   }
 
   private static List<X509Certificate> readCertificates(Path file) throws IOException {

@@ -2,6 +2,7 @@ package io.cordon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -158,6 +160,17 @@ class SharedGatewayTest extends GatewayFixture {
 
     assertThat(messages).singleElement().asString().contains("--tls-keystore");
     assertThat(findAuthenticatedId(readAuthorization(0))).contains(0);
+  }
+
+  @Test
+  void aNamedPipeInTheKeyDirectoryDisablesOnlyItsCaller() throws Exception {
+    writeKeys(2);
+    Path pipe = keyDirectory.resolve("1.token");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    Callers loaded = assertTimeoutPreemptively(Duration.ofSeconds(30), this::readCallers);
+    assertThat(loaded.countKeys()).isOne();
+    assertThat(loaded.listErrors()).containsExactly(pipe + ": is not a regular file");
   }
 
   @Test

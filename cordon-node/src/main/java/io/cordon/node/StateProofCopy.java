@@ -83,16 +83,18 @@ final class StateProofCopy {
 
   /**
    * Returns a standby's own latest proof, or else the copy, with the epochs after {@code
-   * knownEpoch}.
+   * knownEpoch}. A former standby has both, and returns the later one.
    */
   @Nullable StateProof findStateProof(long knownEpoch) {
     StateProof own = standby.findStateProof(knownEpoch);
-    if (own != null
-        || standby.isListed()
+    if (standby.isListed()
         || !(environment.getSnapshotStorage().get(KEY) instanceof ByteString stored)) {
       return own;
     }
     StateProof copy = Messages.parseTrusted(StateProof.parser(), stored);
+    if (own != null && getStatement(own).getCommitIndex() >= getStatement(copy).getCommitIndex()) {
+      return own;
+    }
     EpochChain chain = standby.getChain();
     int knownCount = Math.clamp(knownEpoch, 0, chain.getChanges().size());
     int epochCount =

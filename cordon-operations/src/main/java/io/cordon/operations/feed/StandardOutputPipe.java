@@ -11,12 +11,16 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 
 /** The pipe or socket that is this process's standard output. */
 final class StandardOutputPipe implements PipeSink.Pipe {
   private static final int DESCRIPTOR = 1;
   private static final MethodHandle POLL =
       Libc.findFunction("poll", ADDRESS, JAVA_LONG, JAVA_INT).orElseThrow();
+  private static final MethodHandle IOCTL =
+      Libc.findFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS).orElseThrow();
+  private static final long SIOCOUTQ = 0x5411;
 
   /** Its {@code available} is FIONREAD, which Linux answers on both ends of a pipe. */
   private final FileInputStream unreadBytes = new FileInputStream(FileDescriptor.out);
@@ -30,7 +34,7 @@ final class StandardOutputPipe implements PipeSink.Pipe {
   /** On a socket, FIONREAD would count the bytes of the other direction. */
   @Override
   public boolean isEmpty() throws IOException {
-    return isSocket || unreadBytes.available() == 0;
+    return (isSocket ? measureSendQueue() : unreadBytes.available()) == 0;
   }
 
   @Override
@@ -41,6 +45,18 @@ final class StandardOutputPipe implements PipeSink.Pipe {
       return (int) POLL.invokeExact(request, 1L, timeoutMs) > 0;
     } catch (Throwable e) {
       throw new IOException("cannot poll standard output", e);
+    }
+  }
+
+  private static int measureSendQueue() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      // A failed call leaves the value unchanged.
+      MemorySegment byteCount = arena.allocateFrom(JAVA_INT, -1);
+      int _ = (int) IOCTL.invokeExact(DESCRIPTOR, SIOCOUTQ, byteCount);
+      return Objects.checkIndex(byteCount.get(JAVA_INT, 0), Integer.MAX_VALUE);
+    } catch (Throwable e) {
+      throw new IOException(
+          "cannot read the send queue of standard output; use a pipe or a file", e);
     }
   }
 }

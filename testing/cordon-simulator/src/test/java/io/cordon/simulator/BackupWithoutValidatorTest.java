@@ -54,15 +54,35 @@ class BackupWithoutValidatorTest {
   @Test
   void theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange() {
     startCluster();
+    assertProofHasRevocation(host);
+  }
+
+  @Test
+  void aFormerStandbySuppliesNoOlderClusterState() {
+    startCluster();
+    OperatorAction.Builder demotion = OperatorAction.newBuilder();
+    demotion
+        .getSetStandbysBuilder()
+        .setDomain(keys.getRoster().getDomain(0).getName())
+        .addHosts(keys.getRoster().getHost(1).getName());
+    simulation.faults.sendOperatorChange(demotion.build());
+    simulation.runForMs(20_000);
+    assertThat(simulation.getClusterState().getRoster().isStandby(standby.getIndex())).isFalse();
+    assertProofHasRevocation(standby);
+  }
+
+  private void assertProofHasRevocation(SimulatedHost source) {
     simulation.faults.sendOperatorChange(
         OperatorAction.newBuilder()
             .setPutClient(keys.getGenesis().getClients(0).toBuilder().setRevoked(true))
             .build());
     simulation.runForMs(10_000);
     standby.crash();
-    restartWithDurableWrites();
+    host.crash();
+    source.restart();
+    simulation.runForMs(10_000);
 
-    StateProof proof = calls.sendQuery(host, BackupRequest.newBuilder()).getStateProof();
+    StateProof proof = calls.sendQuery(source, BackupRequest.newBuilder()).getStateProof();
     assertThat(proof.hasCertificate()).as("the host has a proof").isTrue();
     assertThat(new SnapshotReader(proof.getClusterState()).getConfig().getClientOverridesList())
         .singleElement()
