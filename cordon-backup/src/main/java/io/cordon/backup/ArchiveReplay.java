@@ -95,8 +95,13 @@ public final class ArchiveReplay implements RestoreSource {
     Configuration archived = new Configuration(end.snapshot());
     Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
     long limitMs = untilMs.orElse(Long.MAX_VALUE);
-    Configuration base =
-        newest.newestSnapshot().reader().getConfigChangeTimeMs() <= limitMs ? newest : saved;
+    Configuration base = newest;
+    if (newest.newestSnapshot().reader().getConfigChangeTimeMs() > limitMs) {
+      CertifiedSnapshot earlier =
+          new ArchivedServices(files)
+              .findLastChange(saved.logTimeMs(), limitMs, backups.allowsOldCertificates());
+      base = earlier == null ? saved : new Configuration(earlier);
+    }
     ExecutionConfig.Builder config = base.config().toBuilder();
     if (latestBlock.getLogTimeMs() > base.logTimeMs()) {
       // The retention can have been lower in between, and an idle object does not record that.

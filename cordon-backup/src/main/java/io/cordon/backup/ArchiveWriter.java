@@ -43,6 +43,7 @@ public final class ArchiveWriter {
   private final ArchiveManifest.Builder manifest = ArchiveManifest.newBuilder();
   private final List<ChangeBlock> pendingBlocks = new ArrayList<>();
   private final Map<Integer, Outcome.Certified> pendingHeads = new HashMap<>();
+  private final List<CertifiedSnapshot> pendingSnapshots = new ArrayList<>();
   private long pendingByteCount;
   private long changeCount;
 
@@ -144,6 +145,10 @@ public final class ArchiveWriter {
   /** Writing creates missing directories, so the archive is checked before and after it. */
   private void commitPending(ArchiveLock lock, FeedCursor cursor) throws IOException {
     checkArchive(lock);
+    for (CertifiedSnapshot snapshot : pendingSnapshots) {
+      new ArchivedServices(files).saveIfNew(snapshot);
+    }
+    pendingSnapshots.clear();
     if (!pendingBlocks.isEmpty()) {
       if (manifest.getSegmentCount() == 0) {
         // A segment without any manifest would look like a damaged archive.
@@ -192,8 +197,9 @@ public final class ArchiveWriter {
         && !state.getGlobalState().getExclusionAlarm()) {
       return provenState;
     }
-    manifest.setStateProof(
-        ConnectedHosts.fetchSnapshotSince(client, key, state).proof().toByteString());
+    CertifiedSnapshot snapshot = ConnectedHosts.fetchSnapshotSince(client, key, state);
+    manifest.setStateProof(snapshot.proof().toByteString());
+    pendingSnapshots.add(snapshot);
     return state;
   }
 }

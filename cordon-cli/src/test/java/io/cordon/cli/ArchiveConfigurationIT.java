@@ -13,6 +13,7 @@ import io.cordon.setup.ClusterDirectory;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -82,11 +83,20 @@ class ArchiveConfigurationIT {
     assertThat(countRestoredEntries("idle", purgeTime)).isZero();
     assertThat(countIndexedRecords()).isZero();
 
-    // With a later operator change, only the blocks show the deletion.
+    // After a later change, the manifest has another configuration.
     registerPrescription("clients/client-0000.key", "RX-kept", 86_400_000);
     Instant writeTime = fetchLogTime();
     setRetention(1_000);
     runCommand(0, "archive GENESIS --output @archive");
+    assertThat(countRestoredEntries("superseded", purgeTime)).isZero();
+
+    // An archive of release 0.4.0 shows the deletion only in its blocks.
+    try (DirectoryStream<Path> proofs =
+        Files.newDirectoryStream(directory.resolve("archive"), "service-*")) {
+      for (Path proof : proofs) {
+        Files.delete(proof);
+      }
+    }
     assertThat(countRestoredEntries("written", writeTime)).isOne();
   }
 
