@@ -104,3 +104,32 @@ A model that wrote none of these changes read every edit and deletion of a test,
 | `HeapReserveTest`, three cases of `CollectionTriggerTest`, the test of prefetching | Deleted with their code |
 | `CopyChecker`, `SimulatedStateDisk`, `RestartTest`, `StoredCopyTest`, `LearnerPlacementTest`, `CapturedGroupTest`, `RecordTargets`, the removed `@ExpectedFailure`s | Stricter. The previous section's three open rows are closed. |
 | `BlockLimitsTest`, the benchmarks and all others | New constants, names or signatures. The benchmarks' workloads changed, so their old figures are not comparable. |
+
+## From 489c700d to 51d44e37
+
+A model that wrote none of these changes read every test, fixture and checker that lost lines, and `bin/feed-trial`. It ran nothing. No scenario changed, and no fault test has a laxer limit, timing, workload or seed.
+
+| weaker, or not extended | state |
+|---|---|
+| `ChangeDirectoryTest`: one test of the quarter rule replaces four | Two went with the free-space rule. The other two asserted that a full disk deletes no history, which is still promised. The new test does not vary the free space, so the old rule would pass it on a disk that is at least half empty. |
+| `ServiceCheckTest` lost its case of `user.language` | The product changed: properties are constants, and `ServiceHostIndependenceTest` varies the language. The other case keeps its assertions. Nothing shows any more that `service check` varies the locale. |
+| `LegacyHeightTest` uses containment version 3, not 2 | The product changed: a lie about a jar's height from before protocol version 5 excludes nobody, as `evidence.md` says |
+| The test kit's model is unchanged | As strict as before, but it ignores `already_cancelled`, so the history check accepts a wrong or missing flag |
+| `bin/feed-trial` accepts a change with `already_cancelled` | As strict for every other change, and it requires that the prescription was cancelled. It does not notice a repeated `cancel` that has a receipt and is missing from the feed. Its author did not run it. |
+
+| change | verdict |
+|---|---|
+| `VoteChecker` checks a replica's first vote when the node submits it, not when it is sent | As strict. The required height is the same, and the earlier check gives a lagging replica less time to catch up. Durability is still checked at each send, and so is a vote that bypassed the listener. `VoteCheckerTest` shows that both checks can fail. |
+| `FailedSeedTest` is deleted | Justified: its two expected failures are fixed. `StartupClockStepTest` and `VoteCheckerTest` stage the faults, which no longer depend on a seed. The first asserts the age of each host's state, not a receipt. |
+| `ChangeFeedTest` asserts incomplete holders after 2 s, not 15 s | Stricter. That assertion is the premise. The holders have 32 s to finish instead of 45 s, and must then serve the whole feed alone. The endorsers' test keeps its old case. |
+| `ChangeStoreTest.aFullDiskHoldsBackNoSnapshotAndLosesNoBlock` is replaced | Stricter: it asserted that a failed write counts as durable. All blocks are still read back. |
+| `RequiredHoldersTest` | Stricter: the same capacity and assertion, and exactly f + 1 complete copies |
+| `ChangeDriver` reports added hosts as running | As strict: it restores its callers' premise, now that an added host is down until it is heard. `HostReportTest` covers the new rule. |
+| `EvidenceRelayTest` expects an exclusion where it expected none | Stricter on progress, with the same timeout: it had asserted the suspension. It no longer shows that a host limits its hanging verifications, and no test sends a hanging jar through `VerificationQueue`. |
+| `MessagesTest` uses `parseReleased` in two cases | As strict. `parseMessage` must still reject the large frame, and `MessageBoundsTest` requires it to reject a submessage in two parts. |
+| `SharedGatewayTest` no longer expects a certificate without TLS to prevent the start | The product changed. A new test requires the error message, and that another caller still authenticates. |
+| `ChangefeedIT` | Stricter: the counts include the repeated `cancel`, and two later cancellations must survive the undo |
+| `DisputeTest` sends its 5,000 headers in five frames; `ClientCoreTest` pads within the field bounds | As strict. The decoder would drop the old inputs before the limits that these tests check. |
+| `AvailabilityUnderAttackTest`, `BlockingMembersTest`, `CorrectHostSanctionTest`, `AttackScript`, `StagedAttack` | Stricter: each old case remains, and those that changed also run with the default learners |
+| `GoldenReplayTest`, `VersionActivationTest`, `PreviousProtocolTest`, `ServiceIsolationTest`, `InvariantMonitor`, `BoundsChecker`, `SimulatedStateDisk` | Stricter: further versions, cases, checks or faults |
+| `OperationsIT`, `ServiceProcessProbe`, `LaggingLearnerRemovalTest`, `RollbackTest`, `WireFormatTest` and all others | As strict: the same assertions, with new version numbers, signatures or set-up methods |

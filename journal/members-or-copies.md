@@ -1,6 +1,6 @@
 # Which rules mean members, and which mean every copy
 
-Learners were added to rules that had been written for members, and testers found five that had been missed. A model then read each use of `isMember`, `findMember` and a view's members in the main sources;
+Learners were added to rules that had been written for members, and models found five that had been missed. A model then read each use of `isMember`, `findMember` and a view's members in the main sources;
 those in the client, the audit and the probes by their lines only. The rule: quorums, views and sanctions concern members. Disk space, readiness, deadlines, pins and sources concern every copy.
 
 ## Changed
