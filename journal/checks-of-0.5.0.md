@@ -1,0 +1,43 @@
+# Checks of the fixes in 0.5.0
+
+All testers and authors are models.
+
+## The main job on one machine
+
+A fix of 0.3.0 once stopped the main job unnoticed, so the fixes were run together: 40 domains of one host, 300 groups of 7, 2,000 requests/s for 60 s on 32 cores. `d20` is killed after 20 s, and `d37` lies from 40 s. One run each, the new build first, with the same trace.
+
+| | 489c700d (0.4.0) | 51d44e37 |
+|---|---|---|
+| Failed requests of 120,000 | 25 | 15 |
+| Latency: median; p99, ms | 1,480; 3,627 | 1,454; 3,169 |
+| Lost domain: replaced; copies restored, s | 5.1; 34.1 | 4.6; 42.2 |
+| Liar: replaced; copies restored, s | 0.75; 14.1 | 0.68; 22.2 |
+| Managers' CPU time a request, ms | 12.0 | 11.2 |
+| Largest resident memory, MiB | 827 | 913 |
+| Read back, of 25,190 | A sample of 2,000 | All |
+| Violations; sanctions of correct hosts | None | None |
+
+Neither build met the target of no failed request. The load saturates this machine: the median is over twice that of the manual's runs. At 51d44e37, 14 of the 15 were sent to the liar's objects in the first 0.5 s of its lie. Copies took 8 s longer to be restored; one run does not show whether the copying of the change history causes that.
+
+## The simulator's counts
+
+From the `*CostTest`s, with a print statement added.
+
+| | 489c700d | 51d44e37 |
+|---|---|---|
+| `RequestCostTest`: requests | 3,365 | 3,366 |
+| Bytes: consensus; feed; submissions; replicas | 31,552,911; 3,828,116; 1,398,730; 16,935,695 | 31,498,272; 3,851,269; 1,403,801; 16,958,006 |
+| Frames between replicas; vote records | 11,825; 7,180 | 11,811; 7,152 |
+| Verifications: requests; headers; blocks | 3,353; 4,805; 62,400 | 3,353; 4,819; 62,400 |
+| `BridgeCostTest`: bytes a request, in its two cases | 15,143; 8,518 | The same |
+| `ExclusionCostTest`: verifications | 98 | 90 |
+| `FaultCostTest`: calls a request | 1.695 | 1.693 |
+
+## Testers
+
+| part | commit | extent | finds |
+|---|---|---|---|
+| Recorded histories | 489c700d | 33,725 receipts in 18 minutes, with kills, partitions, operator changes, wrong clocks and long stalls; no violation | 2 |
+| Clients and connectors | 489c700d | About 30 runs | 7 |
+| Backup, restore and upgrade | 489c700d | Six procedures | 2 |
+| The fixes of upgrades, conflicts, consumers, the gateway and page files | 42b32f81, cc2a1bca | Five upgrades under load from 0.2.0, 0.3.0 and 0.4.0, and seven rounds of kills | 3, of which 2 were gaps in the fixes |
