@@ -10,7 +10,12 @@ import { DELIMITED, decodeFields, getScalarType, WIRE_TYPES } from "./wire.js";
 const SCHEMA_DIRECTORY = new URL("../../cordon-protocol/src/main/proto/", import.meta.url);
 
 const schema = new protobuf.Root();
-schema.resolvePath = (_origin, target) => fileURLToPath(new URL(target, SCHEMA_DIRECTORY));
+schema.resolvePath = (_origin, target) =>
+  fileURLToPath(
+    target.startsWith("google/protobuf/")
+      ? import.meta.resolve(`protobufjs/${target}`)
+      : new URL(target, SCHEMA_DIRECTORY),
+  );
 schema
   .loadSync(["cordon/evidence.proto", "cordon/epoch_file.proto"], { keepCase: true })
   .resolveAll();
