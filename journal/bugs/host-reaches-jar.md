@@ -12,11 +12,12 @@ They used `SimpleDateFormat` with `yy`, a stack trace, the bits of a NaN, the de
 | Wall clock | `SimpleDateFormat`, `Properties.store`, zip entries, log records | The patch scans all of the JDK's classes for the two native clocks. They read the log time, and a constant in initializers. |
 | Entropy | A cipher's IV, key generators, ECDSA | `SecureRandom` throws. A seeded one would give predictable nonces. RSA's blinding, which changes no result, has an exempt instance. |
 | | `new Random()`, `ThreadLocalRandom`, as in `isProbablePrime` | Constant seeds, reset for each call |
-| Compiler | The frames of native methods; the lines of the JDK and the manager | `Throwable` and `StackWalker` show only the jar's frames |
+| Compiler | The frames of native methods; the lines of the JDK and the manager | `Throwable` and `StackWalker` show only the jar's frames, [at their usual indices](stack-trace-indices.md) |
 | | The sign and payload of a NaN | The two raw conversions are canonical, and so are the buffers' bulk copies. `copySign` and `floatToFloat16` are no intrinsics. |
 | Processor | `Math.sin` and the like inside the JDK; the processor count | No intrinsics; one processor |
 | Host | The default charset; system properties; `Runtime.version` | Fixed options; constants |
 | | The address in a lambda's class name | Removed in `Class.getName` |
+| | The locale's charset, the working directory and a file's type, in `Path` | [Constants](host-reaches-path.md) |
 | Collector | Weak references; finalizers | [Retained](weak-map-survives-request.md); disabled |
 | Other requests | A future that stores an `OutOfMemoryError` | It ends the call without a result |
 | JDK's data | Zone rules and currencies, which patch releases change | `cordon-manager` has `tzdb.dat` and `currency.data` of Temurin 25.0.3, unchanged |

@@ -35,6 +35,10 @@ class ServiceHostIndependenceTest {
       logRecord  | new java.util.logging.LogRecord(java.util.logging.Level.INFO, "").getInstant()
       trace      | { try { System.arraycopy(new int[0], 0, new int[0], 0, 1 + (int) zero); return 0; } catch (RuntimeException e) { return List.of(e.getStackTrace()); } }
       walker     | StackWalker.getInstance().walk(frames -> frames.map(Object::toString).toList())
+      thread     | { var frames = Thread.currentThread().getStackTrace(); return frames[0] + " " + frames[1].getMethodName() + " " + frames[2].getMethodName(); }
+      logger     | LOGGER_NAME + " " + CALLER_NAME
+      path       | java.nio.file.Path.of("a/../m\\u00fcller").toAbsolutePath().normalize().toUri()
+      directory  | java.nio.file.Path.of("/usr").toUri()
       lambda     | ((Runnable) () -> {}).toString()
       nan        | ByteBuffer.allocate(12).putDouble(Math.rint(zero / zero)).putFloat(-((float) zero / 0)).flip().hashCode()
       nanSign    | Math.copySign(1, zero / zero) + " " + Math.copySign(1, -(zero / zero)) + " " + Float.floatToFloat16((float) zero / 0)
@@ -58,6 +62,9 @@ class ServiceHostIndependenceTest {
   private static final String DECLARATIONS =
       """
       static final SimpleDateFormat FORMAT = new SimpleDateFormat("yy");
+      static final String LOGGER_NAME = findClassName(2);
+      static final String CALLER_NAME = findClassName(4);
+      static String findClassName(int index) { var frames = Thread.currentThread().getStackTrace(); return index < frames.length ? frames[index].getClassName() : "absent"; }
       static int finalizedCount;
       static java.security.PrivateKey createKey() throws Exception {
         var p = java.math.BigInteger.TWO.pow(521).subtract(java.math.BigInteger.ONE);
@@ -138,6 +145,10 @@ class ServiceHostIndependenceTest {
       logRecord | 1970-01-01T00:00:00.001Z
       nanArray  | 7ff80000000000007ff80000000000007ff80000000000007ff8000000000000
       nanSign   | 1.0 1.0 32256
+      thread    | java.lang.Thread.getStackTrace(Thread.java) thread evaluate
+      logger    | example.CounterService io.cordon.Runtime
+      path      | file:///nonexistent/m%C3%BCller
+      directory | file:///usr
       rotation  | 0
       zone      | -07:00 -25200000 [2026a]
       finalizer | 0
@@ -158,11 +169,15 @@ class ServiceHostIndependenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"trace", "walker"})
-  void aStackHasOnlyTheFramesOfTheJar(String name) {
-    assertThat(evaluate(service, name + " 1").substring(1).split(", "))
-        .hasSize(4)
-        .allMatch(frame -> frame.startsWith("example.CounterService."));
+  @CsvSource({"trace, 8", "walker, 0"})
+  void aStackHasOnlyTheFramesOfTheJarAndConstantFrames(String name, int constantFrameCount) {
+    String text = evaluate(service, name + " 1");
+    List<String> frames = List.of(text.substring(1, text.length() - 1).split(", "));
+
+    assertThat(frames).hasSize(4 + constantFrameCount);
+    assertThat(frames.subList(0, 4)).allMatch(frame -> frame.startsWith("example.CounterService."));
+    assertThat(frames.subList(4, frames.size()))
+        .allMatch("io.cordon.Runtime.callService(Unknown Source)"::equals);
   }
 
   @Test
@@ -191,11 +206,9 @@ class ServiceHostIndependenceTest {
             ServiceHostIndependenceTest.class.getName(),
             jar.toString()));
     Path output = directory.resolve("output.txt");
-    Process process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("LC_ALL", "C");
+    Process process = builder.redirectErrorStream(true).redirectOutput(output.toFile()).start();
     assertThat(process.waitFor()).as(() -> "exit status of " + command).isZero();
     Map<String, String> results = new LinkedHashMap<>();
     for (String line : Files.readAllLines(output)) {

@@ -72,6 +72,9 @@ class ServiceIsolationTest {
           int n = FIELD.isAccessible() ? 2 : 1; FIELD.setAccessible(true); return n; | static final java.lang.reflect.Field FIELD = CounterService.class.getDeclaredFields()[0];
           return ++Holder.total;                   | static class Missing {} static class Holder { static Missing optional; static long total; }
       return PROXY.hashCode();                 | static final Object PROXY = java.lang.reflect.Proxy.newProxyInstance(CounterService.class.getClassLoader(), new Class<?>[0], new java.lang.reflect.InvocationHandler() { int total; public Object invoke(Object p, java.lang.reflect.Method m, Object[] a) { return ++total; } });
+      INFLATER.setInput(new byte[] {1, 1, 0, -2, -1, 7}); return INFLATER.inflate(new byte[8]); | static final java.util.zip.Inflater INFLATER = new java.util.zip.Inflater(true);
+      return BUFFER.put(3, (byte) (BUFFER.get(3) + 1)).get(3) - 5; | static final java.nio.ByteBuffer BUFFER = java.nio.ByteBuffer.allocateDirect(4).put(3, (byte) 5);
+      return VIEW.put(0, VIEW.get(0) + 1).get(0); | static final java.nio.IntBuffer VIEW = java.nio.ByteBuffer.allocateDirect(8).slice(4, 4).asIntBuffer();
       return (int) HANDLE.invoke(0, 1) + 1;    | static final java.lang.invoke.MethodHandle HANDLE = java.lang.invoke.MethodHandles.arrayElementVarHandle(int[].class).toMethodHandle(java.lang.invoke.VarHandle.AccessMode.GET_AND_ADD).bindTo(new int[1]);
       """)
   void eachRequestStartsFromTheInitialState(String body, String declarations) throws IOException {
@@ -91,6 +94,26 @@ class ServiceIsolationTest {
     loadService(version);
 
     assertThat(readResult("a")).isEqualTo(1);
+  }
+
+  @Test
+  void anInflaterThatARequestClosedIsOpenInTheNextRequest() throws IOException {
+    buildJar(
+        "try (INFLATER) { INFLATER.setInput(new byte[] {1, 1, 0, -2, -1, 7}); return INFLATER.inflate(new byte[8]); }",
+        "static final java.util.zip.Inflater INFLATER = new java.util.zip.Inflater(true);");
+    loadService(ServiceJar.CONTAINMENT_VERSION);
+
+    assertThat(List.of(readResult("a"), readResult("a"), readResult("b"))).containsOnly(1L);
+  }
+
+  @Test
+  void aDeflaterStartsEachRequestWithAnEmptyStream() throws IOException {
+    buildJar(
+        "DEFLATER.setInput(name); DEFLATER.finish(); return DEFLATER.deflate(new byte[64]);",
+        "static final java.util.zip.Deflater DEFLATER = new java.util.zip.Deflater();");
+    loadService(2);
+
+    assertThat(readResult("a")).isPositive().isEqualTo(readResult("a"));
   }
 
   @Test

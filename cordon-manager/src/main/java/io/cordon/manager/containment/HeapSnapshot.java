@@ -53,6 +53,7 @@ final class HeapSnapshot {
   private final List<FieldValue> fieldValues = new ArrayList<>();
   private final List<ArrayValue> arrayValues = new ArrayList<>();
   private final List<ThreadLocal<?>> threadLocals = new ArrayList<>();
+  private final NativeSnapshot nativeSnapshot = new NativeSnapshot();
   private long estimatedBytes;
 
   /**
@@ -84,13 +85,19 @@ final class HeapSnapshot {
     threadLocals.forEach(ThreadLocal::remove);
   }
 
-  void restoreValues() {
+  /** Returns false if the objects cannot be restored, and must not be used again. */
+  boolean restoreValues() {
+    // The fields would get the address of a freed stream back.
+    if (!nativeSnapshot.restoreMemory()) {
+      return false;
+    }
     for (FieldValue saved : fieldValues) {
       saved.field().restoreValue(saved.owner(), saved.value());
     }
     for (ArrayValue saved : arrayValues) {
       System.arraycopy(saved.copy(), 0, saved.array(), 0, saved.length());
     }
+    return true;
   }
 
   private final class Traversal {
@@ -140,6 +147,8 @@ final class HeapSnapshot {
           recordArray(object);
         } else if (object instanceof ThreadLocal<?> threadLocal) {
           threadLocals.add(threadLocal);
+        } else if (isComplete) {
+          estimatedBytes += nativeSnapshot.recordObject(object);
         }
         for (FieldAccess field : listInstanceFields(object.getClass())) {
           recordField(object, field);

@@ -1,5 +1,6 @@
 package io.cordon.manager.containment;
 
+import io.cordon.manager.jdkhooks.HostHooks;
 import java.util.List;
 import java.util.Properties;
 
@@ -38,7 +39,7 @@ public final class HostProperties {
       properties.setProperty(name, "OpenJDK");
     }
     for (String name : List.of("java.home", "java.io.tmpdir", "user.dir", "user.home")) {
-      properties.setProperty(name, "/nonexistent");
+      properties.setProperty(name, HostHooks.ABSENT_DIRECTORY);
     }
     properties.setProperty("java.class.path", "");
     properties.setProperty("os.arch", "amd64");

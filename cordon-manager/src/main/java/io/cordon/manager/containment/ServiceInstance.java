@@ -84,10 +84,10 @@ final class ServiceInstance {
       return ScopedValue.where(JdkCaches.CURRENT, caches).call(call);
     } finally {
       initialState.clearThreadLocals();
-      initialState.restoreValues();
+      boolean isReusable = initialState.restoreValues();
       caches.clearEntries(loader);
       ServiceThread.releaseReferents();
-      snapshot = initialState;
+      snapshot = isReusable ? initialState : null;
     }
   }
 
@@ -95,7 +95,7 @@ final class ServiceInstance {
     return requireNonNull(snapshot).getEstimatedBytes();
   }
 
-  /** Returns false if an error, such as an exhausted heap, has interrupted the last restoration. */
+  /** Returns false if the last restoration was impossible, or an error has interrupted it. */
   boolean isRestored() {
     return snapshot != null;
   }

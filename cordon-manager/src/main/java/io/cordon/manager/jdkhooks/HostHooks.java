@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -15,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * can run before the JVM can link a lambda or a string concatenation.
  */
 public final class HostHooks {
+  /** What a jar reads in place of each of the host's directories. */
+  public static final String ABSENT_DIRECTORY = "/nonexistent";
+
   /** The JVM records 1,024 frames, so a longer selection could depend on the JDK's frames. */
   private static final int MAX_FRAME_COUNT = 32;
+
+  /** Libraries index a stack trace past their caller, which can be the jar's outermost method. */
+  private static final int PADDING_FRAME_COUNT = 8;
 
   private static volatile @Nullable Consumer<String> refusalHandler;
   private static volatile @Nullable Consumer<Throwable> failureHandler;
@@ -74,18 +81,38 @@ public final class HostHooks {
     }
   }
 
-  /** Only a jar's classes have neither a module nor a named class loader. */
+  /**
+   * Returns the jar's frames, followed by constant frames. Index 0 of {@code Thread.getStackTrace}
+   * remains that method, as on every JVM.
+   */
   public static StackTraceElement[] selectJarFrames(StackTraceElement[] frames) {
     int count = 0;
-    for (StackTraceElement frame : frames) {
-      if (count < MAX_FRAME_COUNT
-          && frame.getModuleName() == null
-          && frame.getClassLoaderName() == null
-          && (frame.getFileName() != null || !frame.getClassName().contains("$Proxy"))) {
-        frames[count++] = frame;
+    if (frames.length > 0
+        && frames[0].getClassName().equals("java.lang.Thread")
+        && frames[0].getMethodName().equals("getStackTrace")) {
+      frames[count++] =
+          new StackTraceElement("java.lang.Thread", "getStackTrace", "Thread.java", -1);
+    }
+    for (int index = count; index < frames.length && count < MAX_FRAME_COUNT; index++) {
+      if (isJarFrame(frames[index])) {
+        frames[count++] = frames[index];
       }
     }
-    return Arrays.copyOf(frames, count);
+    StackTraceElement[] selectedFrames =
+        Arrays.copyOf(frames, count == 0 ? 0 : count + PADDING_FRAME_COUNT);
+    Arrays.fill(
+        selectedFrames,
+        count,
+        selectedFrames.length,
+        new StackTraceElement("io.cordon.Runtime", "callService", null, -1));
+    return selectedFrames;
+  }
+
+  /** Only a jar's classes have neither a module nor a named class loader. */
+  private static boolean isJarFrame(StackTraceElement frame) {
+    return frame.getModuleName() == null
+        && frame.getClassLoaderName() == null
+        && (frame.getFileName() != null || !frame.getClassName().contains("$Proxy"));
   }
 
   public static boolean isForeignClass(Class<?> type) {
@@ -102,6 +129,18 @@ public final class HostHooks {
     return index < 0
         ? className
         : className.substring(0, index).concat(className.endsWith(";") ? "/0x0;" : "/0x0");
+  }
+
+  /** Equals the property {@code user.dir}. Other threads resolve the process's own paths. */
+  public static byte[] replaceWorkingDirectory(byte[] hostDirectory) {
+    return Thread.currentThread() instanceof ServiceThread
+        ? ABSENT_DIRECTORY.getBytes(StandardCharsets.UTF_8)
+        : hostDirectory;
+  }
+
+  /** {@code Path.toUri} appends a slash if {@code hostMode} is that of a directory. */
+  public static int replaceFileMode(int hostMode) {
+    return Thread.currentThread() instanceof ServiceThread ? 0 : hostMode;
   }
 
   public static InputStream replaceZoneData(InputStream hostData) throws IOException {

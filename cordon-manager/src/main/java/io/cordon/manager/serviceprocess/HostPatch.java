@@ -40,6 +40,7 @@ final class HostPatch {
     canonicalizeNans("Float", "floatToRawIntBits", "floatToIntBits");
     hideForeignFrames();
     replaceData();
+    hideFileSystem();
     reportStoredFailures();
   }
 
@@ -246,6 +247,27 @@ final class HostPatch {
                 }
               }));
     }
+  }
+
+  /** A {@code Path} reads the locale's charset, the working directory and the type of its file. */
+  private void hideFileSystem() throws IOException {
+    if (Runtime.version().feature() != MeteredService.JDK_FEATURE_RELEASE) {
+      // The classes are internal. Containment version 3 refuses this JDK.
+      return;
+    }
+    editor.patchClass(
+        "sun/nio/fs/Util",
+        editor.insertAfterCall(
+            "<clinit>", "jnuEncoding", code -> code.pop().loadConstant("UTF-8")));
+    editor.patchClass(
+        "sun/nio/fs/UnixPath",
+        editor.insertAfterCall(
+            "toAbsolutePath",
+            "defaultDirectory",
+            code -> callHook(code, "replaceWorkingDirectory", "([B)[B")));
+    editor.patchClass(
+        "sun/nio/fs/UnixUriUtils",
+        editor.insertAfterCall("toUri", "mode", code -> callHook(code, "replaceFileMode", "(I)I")));
   }
 
   /** Futures catch every error, also a lack of memory that another request has caused. */
