@@ -4,6 +4,7 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.backup.BackupDirectory;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
@@ -132,6 +133,23 @@ class RestoreInputsTest {
             "restore records --domains 4 --objects 2 --replicas 4 --output %s %s",
             outputDirectory, exportFile)
         .assertExitCode(0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "An export of version 1 is imported with retired keys, without an option",
+      messagePattern = "exit code with a retired operator key.*but was: 0")
+  void anExportOfRelease020IsNotImportedWithARetiredKey() throws IOException {
+    exportFile = GENESIS.resolveSibling("export-by-0.2.0.jsonl");
+    String outdated =
+        spec.replace(
+            formatSecondKey(operators),
+            formatSecondKey(GenesisFile.readGenesis(GENESIS).getOperators()));
+    assertThat(outdated).isNotEqualTo(spec);
+
+    assertThat(runRestore("records", outdated).exitCode())
+        .as("exit code with a retired operator key")
+        .isEqualTo(2);
   }
 
   private CommandResult runRestore(String command, String specText) throws IOException {

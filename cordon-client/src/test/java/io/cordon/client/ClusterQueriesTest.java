@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
@@ -13,6 +14,7 @@ import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Evidence;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HistoryPage;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -248,6 +250,26 @@ class ClusterQueriesTest {
       assertThat(exporter.exportExclusion("d06", epoch, new Deadline(20_000)).getEpochsCount())
           .isEqualTo(epoch);
     }
+  }
+
+  /** Every standby serves the evidence against d06, whose exclusion waits behind the alarm. */
+  @Test
+  @ExpectedFailure(
+      reason = "The evidence of a domain whose exclusion is pending cannot be exported",
+      messagePattern = "domain d06 has never been excluded")
+  void theEvidenceOfAPendingExclusionIsExported() throws IOException {
+    authority.excludeDomain(4, List.of(), 1);
+    authority.excludeDomain(5, List.of(), 2);
+    authority.setGlobalState(GlobalState.newBuilder().setExclusionAlarm(true).build());
+    ExclusionExporter exporter =
+        new ExclusionExporter(queries, new ClientKey(0, cluster.createClientSigner(0)), _ -> true);
+
+    assertThat(
+            exporter
+                .exportExclusion("d06", Integer.MAX_VALUE, new Deadline(20_000))
+                .getExclusion()
+                .getEvidence())
+        .isEqualTo(evidence);
   }
 
   private static ManagerMessage.Builder alterHistory(ManagerMessage.Builder reply) {

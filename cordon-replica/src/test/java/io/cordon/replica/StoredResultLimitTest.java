@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,42 @@ class StoredResultLimitTest {
     isRetainedRequestCertified();
 
     assertThat(countComplaints()).isPositive();
+  }
+
+  /** The restart empties the page cache. Admission runs on the event loop. */
+  @Test
+  @ExpectedFailure(
+      reason = "Near the state capacity, the lookup of a repeat reads pages on the event loop",
+      messagePattern = "page reads during admission")
+  void admissionNearTheStateCapacityReadsNoPage() {
+    for (int round = 0; round < 20; round++) {
+      IntStream.range(0, 50)
+          .mapToObj(_ -> startRetainedRequest())
+          .toList()
+          .forEach(harness::waitForReceipt);
+    }
+    harness.runLoad(0, 10_000);
+    assertThat(harness.getMetric(0, "replica_snapshots")).isPositive();
+    harness.getHost(0).restart();
+    harness.cluster.runForMs(2_000);
+    harness.waitForReceipt(harness.sendIncrement(0));
+    harness.getHost(0).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
+    AtomicInteger readCount = new AtomicInteger();
+    harness
+        .getHost(0)
+        .getStateDisk()
+        .setReadListener(() -> readCount.addAndGet(isInAdmission() ? 1 : 0));
+
+    for (int index = 0; index < 10; index++) {
+      sendRetainedRequest();
+    }
+
+    assertThat(readCount.get()).as("page reads during admission").isZero();
+  }
+
+  private static boolean isInAdmission() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("admitsRequest")));
   }
 
   private int countAdmittedRequests(int client) {

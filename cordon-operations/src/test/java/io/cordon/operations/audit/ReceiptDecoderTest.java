@@ -9,6 +9,7 @@ import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
 import io.cordon.client.Outcome;
 import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.Json;
@@ -18,6 +19,7 @@ import io.cordon.prescriptions.Field;
 import io.cordon.prescriptions.Status;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Request;
@@ -151,6 +153,44 @@ class ReceiptDecoderTest {
             .describeReceipt(List.of(new VersionedCodec(codec, ByteString.EMPTY)));
 
     assertThat(report.path("unsigned_field_count").asInt()).isEqualTo(2);
+  }
+
+  /** The codec of 0.3.0 encoded reinstate like any other unknown operation. */
+  @Test
+  @ExpectedFailure(
+      reason = "A response of 0.3.0 to a request that only later releases know does not verify",
+      messagePattern = "'request' is not the request that the receipt certifies")
+  void aResponseOfRelease030ToReinstateVerifies() throws InvalidMessageException {
+    TestCluster oldCluster = TestCluster.newBuilder().setServiceRevision(1).build();
+    ScriptedAuthority oldAuthority = new ScriptedAuthority(oldCluster);
+    ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
+    ObjectNode fields = Json.createObject().put("op", "reinstate").put("prescription_id", "RX-1");
+    byte[] jsonDigest = Digests.createSha256().digest(Json.encodeLine(fields));
+    byte[] payload =
+        codec.encodeRequest(Map.of("op", "unknown", "prescription_id", "RX-1")).payload();
+    Request request =
+        Request.newBuilder()
+            .setSessionId(DIGEST.concat(ByteString.copyFrom(jsonDigest)))
+            .setPayload(ByteString.copyFrom(payload))
+            .build();
+    ByteString result =
+        ByteString.copyFrom(
+            new byte[] {1, (byte) Status.INVALID_ARGUMENT.ordinal(), (byte) Field.OP.ordinal()});
+    Outcome.Certified outcome =
+        new Outcome.Certified(
+            oldCluster.signRequest(request),
+            oldAuthority.createReceipt(request, result),
+            VerifiedState.verifyState(
+                oldCluster.getIdentity(), null, false, oldAuthority.certifyState(1)));
+    ObjectNode response =
+        Json.parseObject(Json.encodeTree(ReceiptJson.formatResponse(codec, fields, outcome, true)));
+
+    ObjectNode report =
+        new ReceiptDecoder(
+                oldCluster.getIdentity(), outcome.toRecord(), oldCluster.getRoster(), response)
+            .describeReceipt(List.of(new VersionedCodec(codec, ByteString.EMPTY)));
+
+    assertThat(report.at("/result/status").asText()).isEqualTo("INVALID_ARGUMENT");
   }
 
   private ObjectNode describeRecord(Outcome.Certified outcome, VersionedCodec... codecs)

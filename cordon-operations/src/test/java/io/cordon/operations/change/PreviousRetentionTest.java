@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.crypto.Digests;
@@ -46,6 +47,21 @@ class PreviousRetentionTest {
         .setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
     assertThatThrownBy(() -> prepareChange(false)).hasMessageContaining("--service-jar");
     assertThat(prepareChange(true)).isEqualTo(CHANGE);
+  }
+
+  /** The log keeps the horizon of deleted entries only if the change states the retention. */
+  @Test
+  @ExpectedFailure(
+      reason = "set_service with --force and without the active jar can revive deleted entries",
+      messagePattern = "the change has previous_retention_ms")
+  void aForcedChangeWithoutTheActiveJarKeepsDeletedEntriesDeleted() {
+    globalState
+        .getServiceBuilder()
+        .setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
+
+    assertThat(prepareChange(true).hasPreviousRetentionMs())
+        .as("the change has previous_retention_ms")
+        .isTrue();
   }
 
   private OperatorChange prepareChange(boolean force) {

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.adversary.Behaviors;
 import io.cordon.adversary.ForgeReceiptBehavior;
 import io.cordon.adversary.ForgeReceiptBehavior.Forgery;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Payload;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +118,28 @@ class LearnerAttackTest {
           assertThat(simulation.getClusterState().getRoster().getActiveDomains())
               .containsExactlyInAnyOrderElementsOf(correctDomains);
           simulation.monitor.checkFinalState();
+        });
+  }
+
+  /** Every learner signs, so the member's complaint is false. */
+  @Test
+  @ExpectedFailure(
+      reason = "One member's complaint about the learners gives its object 2f + 2 copies",
+      messagePattern = "domains with a copy.*but was:.*9]")
+  void oneHostileMemberSpreadsItsObjectToNoFurtherDomain() {
+    RankedCluster cluster = new RankedCluster(RankedCluster.createBuilder(13, 5), IntStream.of(0));
+    cluster.runSteps(
+        () -> {
+          List<Integer> initialDomains = cluster.listHolderDomains();
+          long complaint = Complaint.createAboutLearners(0).encodeComplaint();
+          for (int step = 0; step < 60; step++) {
+            cluster.submitPayload(0, Payload.newBuilder().addComplaintReplicaIds(complaint));
+            cluster.simulation.runForMs(500);
+          }
+
+          assertThat(cluster.listHolderDomains())
+              .as("domains with a copy")
+              .isEqualTo(initialDomains);
         });
   }
 

@@ -2,10 +2,12 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +49,41 @@ class PartialPartitionTest {
           cluster.assertNoFailureSince(startMs + MAX_OUTAGE_MS);
           assertThat(cluster.listMemberDomains()).containsExactly(5, 6, 7, 8, 9);
           cluster.waitForSettling(10_000);
+        });
+  }
+
+  /** Three members reach only each other and their own domains. No member is on a standby. */
+  @Test
+  @ExpectedFailure(
+      reason = "If members of half of the domains are cut off, neither side is displaced",
+      messagePattern = "any receipt")
+  void theObjectServesWhileMembersOfHalfOfTheDomainsAreCutOff() {
+    RankedCluster cluster =
+        new RankedCluster(RankedCluster.createBuilder(6, 5).setDomains(6, 2), IntStream.empty());
+    cluster.runSteps(
+        () -> {
+          List<Integer> cutHosts =
+              cluster.getGroup().getView().getMembersList().stream()
+                  .filter(
+                      member ->
+                          !cluster
+                              .simulation
+                              .getClusterState()
+                              .getRoster()
+                              .getStandbys(member.getDomain())
+                              .contains(member.getHost()))
+                  .map(Member::getHost)
+                  .limit(3)
+                  .toList();
+          assertThat(cutHosts).hasSize(3);
+          cluster.addFilter(
+              (sender, receiver, _, _) ->
+                  cutHosts.contains(sender) == cutHosts.contains(receiver)
+                      || cluster.getHost(sender).getDomain()
+                          == cluster.getHost(receiver).getDomain());
+          cluster.simulation.runForMs(30_000);
+
+          cluster.assertNoFailureSince(cluster.getTimeMs());
         });
   }
 }
