@@ -39,7 +39,8 @@ public final class Encryption {
       for (OpenPGPCertificate certificate : readCertificates(file)) {
         if (certificate.getEncryptionKeys().isEmpty()) {
           throw new InvalidFileException(
-              file, "has a key that is expired, revoked or not for encryption");
+              file,
+              "has a key that is expired, revoked, dated in the future, self-signed with SHA-1 or not for encryption");
         }
         certificate.getEncryptionKeys().forEach(key -> recipients.add(key.getPGPPublicKey()));
       }

@@ -1,17 +1,31 @@
 package io.cordon.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
+import org.bouncycastle.bcpg.AEADAlgorithmTags;
+import org.bouncycastle.bcpg.SymmetricKeyAlgorithmTags;
+import org.bouncycastle.openpgp.PGPEncryptedDataGenerator;
+import org.bouncycastle.openpgp.PGPLiteralData;
+import org.bouncycastle.openpgp.PGPLiteralDataGenerator;
+import org.bouncycastle.openpgp.api.OpenPGPKeyReader;
+import org.bouncycastle.openpgp.operator.bc.BcPGPDataEncryptorBuilder;
+import org.bouncycastle.openpgp.operator.bc.BcPublicKeyKeyEncryptionMethodGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,6 +107,120 @@ class EncryptionTest {
             .hasMessageContaining("data.gpg");
       }
     }
+  }
+
+  @Test
+  void everyKeyOfConcatenatedArmoredExportsIsRead() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("first", "future-default", "pass phrase");
+      gpg.generateKey("second", "future-default", "");
+      gpg.runCommand(
+          "--passphrase",
+          "pass phrase",
+          "--armor",
+          "--output",
+          "first.asc",
+          "--export-secret-keys",
+          "first");
+      gpg.runCommand(
+          "--passphrase",
+          "",
+          "--armor",
+          "--output",
+          "second.asc",
+          "--export-secret-keys",
+          "second");
+    }
+    Files.writeString(
+        directory.resolve("both"),
+        "\uFEFF" + readText("first.pub") + readText("first.asc") + readText("second.asc"));
+
+    for (String name : List.of("first.pub", "second.pub")) {
+      assertThat(decryptFile(encryptContent(content, name), readKey("both", "pass phrase")))
+          .isEqualTo(content);
+    }
+    assertThat(decryptFile(encryptContent(content, "second.pub"), readKey("both", "")))
+        .isEqualTo(content);
+    assertThatThrownBy(() -> decryptFile(encryptContent(content, "first.pub"), readKey("both", "")))
+        .hasMessageContaining("--passphrase-file is missing or wrong");
+  }
+
+  @Test
+  void anArmoredKeyMayHaveAByteOrderMarkAndIsRefusedInUtf16() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("first", "future-default", "");
+    }
+    Files.writeString(directory.resolve("marked"), "\uFEFF" + readText("first.pub"));
+    Files.writeString(directory.resolve("wide"), readText("first.pub"), UTF_16);
+
+    assertThat(decryptFile(encryptContent(content, "marked"), readKey("first.key", "")))
+        .isEqualTo(content);
+    assertThatThrownBy(() -> encryptContent(content, "wide")).hasMessageContaining("UTF-16");
+  }
+
+  /** GnuPG 2.3 and later use this mode by default. */
+  @Test
+  void aFileInOcbModeIsDecryptedUnlessItIsDamaged() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("first", "future-default", "");
+    }
+    PGPEncryptedDataGenerator generator =
+        new PGPEncryptedDataGenerator(
+            new BcPGPDataEncryptorBuilder(SymmetricKeyAlgorithmTags.AES_256)
+                .setWithAEAD(AEADAlgorithmTags.OCB, 12)
+                .setUseV5AEAD());
+    generator.addMethod(
+        new BcPublicKeyKeyEncryptionMethodGenerator(
+            new OpenPGPKeyReader()
+                .parseCertificate(readText("first.pub"))
+                .getEncryptionKeys()
+                .getFirst()
+                .getPGPPublicKey()));
+    Path file = directory.resolve("data.gpg");
+    try (OutputStream output = Files.newOutputStream(file);
+        OutputStream encrypted = generator.open(output, new byte[4_096]);
+        OutputStream literal =
+            new PGPLiteralDataGenerator()
+                .open(encrypted, PGPLiteralData.BINARY, "", new Date(0), new byte[4_096])) {
+      literal.write(content);
+    }
+    Decryption keys = readKey("first.key", "");
+
+    assertThat(decryptFile(file, keys)).isEqualTo(content);
+    byte[] intact = Files.readAllBytes(file);
+    for (int offset : List.of(200, intact.length / 2, intact.length - 20, intact.length - 1)) {
+      byte[] changed = intact.clone();
+      changed[offset] ^= 1;
+      for (byte[] damaged : List.of(changed, Arrays.copyOf(intact, offset))) {
+        Files.write(file, damaged);
+        assertThatThrownBy(() -> decryptFile(file, keys)).hasMessageContaining("is damaged");
+      }
+    }
+  }
+
+  /** Appends a packet with the header and size of a Kyber subkey of GnuPG 2.5, and a signature. */
+  @Test
+  @ExpectedFailure(
+      reason = "A secret key with a subkey of an unknown algorithm is refused",
+      messagePattern = "is not an OpenPGP secret key")
+  void aSecretKeyWithAKyberSubkeyDecryptsWithItsOtherSubkey() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("first", "future-default", "");
+    }
+    byte[] subkey =
+        HexFormat.of()
+            .parseHex(
+                "9d13ed056b4300c708000004f1"
+                    + "5a".repeat(5_091)
+                    + "88100418160a000000000000000101000101");
+    Files.write(directory.resolve("first.key"), subkey, StandardOpenOption.APPEND);
+
+    assertThat(decryptFile(encryptContent(content, "first.pub"), readKey("first.key", "")))
+        .isEqualTo(content);
+  }
+
+  private String readText(String name) throws IOException {
+    return Files.readString(directory.resolve(name));
   }
 
   private Path encryptContent(byte[] plaintext, String... keyNames) throws IOException {

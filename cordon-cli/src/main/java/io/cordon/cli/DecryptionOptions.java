@@ -3,14 +3,16 @@ package io.cordon.cli;
 import io.cordon.backup.BackupDirectory;
 import io.cordon.backup.Decryption;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.files.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that read encrypted data. */
 final class DecryptionOptions {
+  private static final int MAX_PASSPHRASE_FILE_BYTES = 1 << 20;
+
   @Option(
       names = "--decryption-key",
       paramLabel = "FILE",
@@ -37,8 +39,8 @@ final class DecryptionOptions {
     if (keyFile == null) {
       return Decryption.NONE;
     }
-    String text = passphraseFile == null ? "" : Files.readString(passphraseFile);
-    return Decryption.readSecretKeys(
-        keyFile, text.replace("\uFEFF", "").lines().findFirst().orElse("").toCharArray());
+    String text =
+        passphraseFile == null ? "" : TextFiles.readText(passphraseFile, MAX_PASSPHRASE_FILE_BYTES);
+    return Decryption.readSecretKeys(keyFile, text.lines().findFirst().orElse("").toCharArray());
   }
 }

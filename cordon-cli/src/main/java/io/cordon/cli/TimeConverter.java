@@ -9,7 +9,13 @@ final class TimeConverter implements CommandLine.ITypeConverter<Long> {
   @Override
   public Long convert(String text) {
     try {
-      return OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant().toEpochMilli();
+      String normalized =
+          text.strip()
+              .replaceFirst("(?i) ?(UTC|GMT)$", "Z")
+              .replaceFirst("(:[\\d.,]+) ?([+-]\\d\\d):?(\\d\\d)$", "$1$2:$3")
+              .replace(',', '.')
+              .replace(' ', 'T');
+      return OffsetDateTime.parse(normalized).toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new CommandLine.TypeConversionException(
           "'" + text + "' is not a time with a zone, such as 2026-03-01T09:30:00Z");

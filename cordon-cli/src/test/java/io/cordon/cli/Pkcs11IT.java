@@ -114,6 +114,22 @@ class Pkcs11IT {
     }
   }
 
+  @Test
+  void aKeyWithTheIdOrLabelOfAnotherKeyIsNotGenerated() throws Exception {
+    String secondUri = keyUri.replace("object=first", "object=second;id=%01");
+    runProcess(LAUNCHER, "keygen", "--output", secondUri).assertExitCode(0);
+    String objects = runTokenTool("--list-objects").output();
+
+    for (String uri :
+        new String[] {
+          secondUri.replace("=second", "=third"), secondUri.replace("id=%01", "id=%02")
+        }) {
+      assertThat(runProcess(LAUNCHER, "keygen", "--output", uri).assertExitCode(2).error())
+          .contains("already has another key");
+    }
+    assertThat(runTokenTool("--list-objects").output()).hasSameSizeAs(objects);
+  }
+
   private CommandResult runTokenTool(String options) throws Exception {
     return runProcess(
             "sh",

@@ -15,9 +15,12 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -32,6 +35,8 @@ public record CallerFiles(
     Path keyFile, @Nullable Path tokenFile, @Nullable Path certificateFile, boolean isShared) {
   private static final int MAX_CERTIFICATE_BYTES = 64 << 10;
   private static final String KEY_SUFFIX = ".key";
+  private static final Pattern PEM_BLOCK = Pattern.compile("(?s)-----BEGIN .*?(?=-----BEGIN |\\z)");
+  private static final Pattern KEY_BLOCK = Pattern.compile("-----BEGIN [A-Z ]*(KEY|PARAMETERS)-");
 
   /** A caller, and the credentials of which any one authenticates it. */
   record Content(Caller caller, List<String> tokens, List<X509Certificate> certificates) {}
@@ -93,27 +98,47 @@ public record CallerFiles(
 
   private static List<X509Certificate> readCertificates(Path file) throws IOException {
     String text = TextFiles.readText(file, MAX_CERTIFICATE_BYTES);
+    if (text.indexOf('\0') >= 0) {
+      throw new InvalidFileException(file, "has text in UTF-16, expected UTF-8");
+    }
+    // Given the whole file, the JDK silently stops at the first incomplete block.
+    List<String> blocks = PEM_BLOCK.matcher(text).results().map(MatchResult::group).toList();
+    Set<X509Certificate> certificates = new LinkedHashSet<>();
+    for (int index = 0; index < blocks.size(); index++) {
+      if (!KEY_BLOCK.matcher(blocks.get(index)).lookingAt()) {
+        certificates.addAll(parseBlock(file, index, blocks.get(index)));
+      }
+    }
+    if (certificates.isEmpty()) {
+      throw new InvalidFileException(file, "has no certificate in PEM format");
+    }
+    return certificates.stream()
+        .filter(certificate -> !isIssuer(certificate, certificates))
+        .toList();
+  }
+
+  private static List<X509Certificate> parseBlock(Path file, int index, String block)
+      throws InvalidFileException {
+    List<X509Certificate> certificates;
     try {
-      List<X509Certificate> certificates =
+      certificates =
           CertificateFactory.getInstance("X.509")
-              .generateCertificates(ByteString.copyFromUtf8(text).newInput())
+              .generateCertificates(ByteString.copyFromUtf8(block + "\n").newInput())
               .stream()
               .map(X509Certificate.class::cast)
-              .distinct()
               .toList();
-      if (certificates.isEmpty()) {
-        throw new InvalidFileException(file, "has no certificate");
-      }
-      return certificates.stream()
-          .filter(certificate -> !isIssuer(certificate, certificates))
-          .toList();
     } catch (CertificateException e) {
-      throw new InvalidFileException(file, "is not an X.509 certificate in PEM format");
+      certificates = List.of();
     }
+    if (certificates.isEmpty()) {
+      throw new InvalidFileException(
+          file, "block %d is not an X.509 certificate in PEM format".formatted(index + 1));
+    }
+    return certificates;
   }
 
   /** A file may hold a whole chain, whose issuers must not authenticate as the caller. */
-  private static boolean isIssuer(X509Certificate certificate, List<X509Certificate> certificates) {
+  private static boolean isIssuer(X509Certificate certificate, Set<X509Certificate> certificates) {
     X500Principal subject = certificate.getSubjectX500Principal();
     return certificates.stream()
         .anyMatch(

@@ -316,7 +316,8 @@ final class HttpServer implements AutoCloseable {
       }
       requestInProgress = true;
       channel.config().setAutoRead(!pipelining);
-      boolean keepAlive = HttpUtil.isKeepAlive(head);
+      // Closing discards the rest of an oversized body without charging it to the connection.
+      boolean keepAlive = HttpUtil.isKeepAlive(head) && content.length <= MAX_BODY_BYTES;
       Exchange exchange =
           new Exchange(
               head,

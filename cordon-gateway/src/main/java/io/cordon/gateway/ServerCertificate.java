@@ -6,15 +6,23 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.KeyStoreException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The gateway's own TLS key and certificate, from a PKCS #12 file. It is thread-safe. */
 public final class ServerCertificate {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerCertificate.class);
+
   private final Path keyStoreFile;
   private final Path passwordFile;
   private final Callers callers;
@@ -70,7 +78,7 @@ public final class ServerCertificate {
         SecretFiles.readSecret(passwordFile).lines().findFirst().orElse("").toCharArray();
     try {
       KeyStore store = KeyStore.getInstance(keyStoreFile.toFile(), password);
-      checkPrivateKey(store);
+      selectCurrentEntries(store);
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, password);
@@ -85,12 +93,28 @@ public final class ServerCertificate {
     }
   }
 
-  private static void checkPrivateKey(KeyStore store) throws KeyStoreException {
+  /** The default key manager ignores validity, so invalid entries must not reach it. */
+  private void selectCurrentEntries(KeyStore store) throws KeyStoreException {
+    List<String> invalidAliases = new ArrayList<>();
+    boolean hasValidEntry = false;
     for (String alias : Collections.list(store.aliases())) {
       if (store.getCertificateChain(alias) != null) {
-        return;
+        try {
+          ((X509Certificate) store.getCertificate(alias)).checkValidity();
+          hasValidEntry = true;
+        } catch (CertificateExpiredException | CertificateNotYetValidException _) {
+          invalidAliases.add(alias);
+        }
       }
     }
-    throw new KeyStoreException("it has no private key with a certificate");
+    if (hasValidEntry) {
+      for (String alias : invalidAliases) {
+        store.deleteEntry(alias);
+      }
+    } else if (invalidAliases.isEmpty()) {
+      throw new KeyStoreException("it has no private key with a certificate");
+    } else {
+      LOGGER.warn("Every certificate in {} is expired or not yet valid", keyStoreFile);
+    }
   }
 }

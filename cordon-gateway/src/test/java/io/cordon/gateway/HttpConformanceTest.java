@@ -110,6 +110,13 @@ class HttpConformanceTest extends GatewayFixture {
         .isEqualTo(RequestOptions.createIdempotent(1, expectedKey, 1).requestId());
   }
 
+  @Test
+  void anOversizedBodyGetsItsResponseOnAPersistentConnection() throws IOException {
+    String request = formatClosingPost(UNREAD_INPUT.repeat(4)).replace("Connection: close\r\n", "");
+
+    assertThat(sendText(request)).startsWith("HTTP/1.1 413");
+  }
+
   private static String formatClosingPost(String body) {
     return "POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
         .formatted(TOKEN, body.length(), body);

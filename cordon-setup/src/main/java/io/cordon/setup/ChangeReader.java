@@ -84,11 +84,22 @@ public final class ChangeReader {
       throws IOException {
     ChangeReader reader = new ChangeReader(current, keyDirectory);
     if (file.toString().matches("(?i).*\\.[ct]sv")) {
-      for (SpecValue row : SpecFiles.readCsv(file, "name")) {
+      List<SpecValue> rows = SpecFiles.readCsv(file, "name");
+      if (rows.getLast().getField("name").getText().matches("(?i)totals?|sum")) {
+        throw rows.getLast()
+            .createError(
+                "the last row looks like a total; delete it, or enrol a client of that name with enrol_client");
+      }
+      for (SpecValue row : rows) {
         reader.clients.enrolClient(row);
       }
     } else {
-      reader.readActions(SpecFiles.readYaml(file));
+      SpecValue root = SpecFiles.readYaml(file);
+      if (root.isScalar()) {
+        throw root.createError(
+            "the file must be a mapping of keys to values; a table of clients needs the suffix .csv or .tsv");
+      }
+      reader.readActions(root);
     }
     if (reader.change.getActionsCount() == 0) {
       throw new InvalidFileException(

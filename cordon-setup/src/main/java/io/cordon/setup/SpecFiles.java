@@ -50,8 +50,11 @@ final class SpecFiles {
       }
       return convertNode(file, "the file", root, root);
     } catch (MarkedYAMLException e) {
+      // Such a problem continues the sentence of its context.
+      String context =
+          String.valueOf(e.getProblem()).startsWith("but ") ? e.getContext() + ", " : "";
       throw new InvalidFileException(
-          file, "line " + (e.getProblemMark().getLine() + 1) + ": " + e.getProblem());
+          file, "line " + (e.getProblemMark().getLine() + 1) + ": " + context + e.getProblem());
     } catch (YAMLException e) {
       throw new InvalidFileException(file, String.valueOf(e.getMessage()));
     }
@@ -84,6 +87,8 @@ final class SpecFiles {
                   "line %d: the first row must be the header, with a column '%s'"
                       .formatted(line, requiredColumn));
             }
+          } else if (record.stream().map(SpecValue::normalizeKey).toList().equals(header)) {
+            throw new InvalidFileException(file, "line " + line + ": the row repeats the header");
           } else {
             rows.add(convertRow(file, line, header, record));
           }

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeReaderTest {
@@ -222,6 +223,25 @@ class ChangeReaderTest {
           .extracting(Client::getId, client -> client.getPreviousPublicKey().size())
           .containsExactly(1, 0);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a.csv | name/first/Name/second | line 3: the row repeats the header",
+        "a.csv | name,rate_limit/first,150/Total,150 | line 3: the last row looks like a total",
+        "a.csv | name/Harbor-Street | rename it to harbor-street.key",
+        "a.txt | name\troles/first\tdispense | needs the suffix .csv or .tsv",
+        "a.yaml | revoke_client: a/---/revoke_client: b | expected a single document"
+      })
+  void aFileThatWouldBeMisreadIsRefusedWithItsCause(String fileName, String lines, String cause)
+      throws IOException {
+    Files.createFile(directory.resolve("Harbor-Street.key"));
+
+    assertThatThrownBy(
+            () -> readFile(fileName, lines.replace('/', '\n'), new ClientKeyDirectory(directory)))
+        .hasMessageContaining(cause);
   }
 
   private OperatorChange readChange(String text) throws IOException {

@@ -60,6 +60,7 @@ public record ChangeChecks(boolean force) {
       history = client.fetchHistory(CHECKPOINT_TIMEOUT.toMillis());
     }
 
+    checkCombinedParts(createContext(cluster, history, statuses), changes);
     for (OperatorChange change : changes) {
       checkChange(cluster, history, statuses, change);
       if (waitForChangeHistory(
@@ -69,6 +70,20 @@ public record ChangeChecks(boolean force) {
             client.fetchHistory(CHECKPOINT_TIMEOUT.toMillis()),
             client.queryHosts(HOST_TIMEOUT_MS),
             change);
+      }
+    }
+  }
+
+  /** Parts that are each within the log's limit of clients can exceed it together. */
+  static void checkCombinedParts(ChangeContext context, List<OperatorChange> parts)
+      throws IOException {
+    if (parts.size() > 1) {
+      OperatorChange.Builder combined = parts.getFirst().toBuilder().clearActions();
+      parts.forEach(part -> combined.addAllActions(part.getActionsList()));
+      try {
+        context.planRoster(combined.build());
+      } catch (InvalidMessageException e) {
+        throw createRejection(e);
       }
     }
   }

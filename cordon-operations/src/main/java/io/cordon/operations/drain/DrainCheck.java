@@ -45,6 +45,7 @@ record DrainCheck(
     }
     List<String> otherNames =
         roster.getActiveHosts(domain).stream()
+            .filter(other -> !isDownWithoutMembers(other))
             .filter(other -> other != host && (!isDraining(other) || countMembers(other) > 0))
             .map(other -> roster.getHost(other).getName())
             .toList();
@@ -84,6 +85,7 @@ record DrainCheck(
       List<Integer> otherHosts =
           roster.getActiveHosts(domain).stream()
               .filter(other -> !hosts.contains(other) && !isDraining(other))
+              .filter(other -> !isDownWithoutMembers(other))
               .toList();
       if (!otherHosts.isEmpty() && !hasMajority(domain, standby -> !hosts.contains(standby))) {
         blockers.add(
@@ -143,6 +145,14 @@ record DrainCheck(
     return !isDraining(host)
         && getStatus(host).getRecovered()
         && getStatus(host).getNotReadyReason().isEmpty();
+  }
+
+  /** Such a host cannot be drained, and loses nothing when its domain's standbys stop. */
+  private boolean isDownWithoutMembers(int host) {
+    return (globalState.getDownHostsList().contains(host)
+            || globalState.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host))
+        && !statuses.containsKey(host)
+        && countMembers(host) == 0;
   }
 
   private boolean isDraining(int host) {

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Optional;
 import org.xipki.pkcs11.wrapper.AttributeVector;
 import org.xipki.pkcs11.wrapper.KeyPairTemplate;
 import org.xipki.pkcs11.wrapper.Mechanism;
@@ -126,6 +127,9 @@ public final class Pkcs11Key implements SigningKey {
           "the token already has this key; its public key is "
               + Base64.getEncoder().encodeToString(existingKey));
     }
+    checkUnused(session, "id", uri.findBytes("id").map(id -> new AttributeVector().id(id)));
+    checkUnused(
+        session, "object", uri.findText("object").map(label -> new AttributeVector().label(label)));
     byte[] randomId = new byte[ID_BYTES];
     new SecureRandom().nextBytes(randomId);
     KeyPairTemplate template =
@@ -139,6 +143,16 @@ public final class Pkcs11Key implements SigningKey {
     template.privateKey().private_(true).sensitive(true).extractable(false);
     template.publicKey().ecParams(HexFormat.of().parseHex(CURVE_HEX));
     session.generateKeyPair(new Mechanism(CKM_EC_EDWARDS_KEY_PAIR_GEN), template);
+  }
+
+  /** A URI with only that attribute would match two pairs, and neither could sign. */
+  private static void checkUnused(
+      Session session, String attribute, Optional<AttributeVector> template) throws TokenException {
+    if (template.isPresent()
+        && session.findAllObjectsSingle(template.get().keyType(CKK_EC_EDWARDS)).length > 0) {
+      throw new IllegalArgumentException(
+          "the token already has another key with this " + attribute + "; choose an unused one");
+    }
   }
 
   private static AttributeVector createPrivateTemplate(Pkcs11Uri uri) {

@@ -11,6 +11,7 @@ import io.cordon.setup.GenesisBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -69,6 +70,23 @@ class DrainCheckTest {
     view.addMembersBuilder().setHost(12);
     assertThat(listPermanentBlockers(0)).isEmpty();
     assertThat(listPermanentBlockers(0, 1, 2, 3)).contains("1 replicas on d00-h00 have no spare");
+  }
+
+  @Test
+  void aDownHostWithoutMembersDoesNotBlockTheRestOfItsDomain() {
+    List<Integer> hosts = List.of(0, 1, 3);
+    GlobalState globalState =
+        GlobalState.newBuilder().addAllDrainingHosts(hosts).addDownHosts(2).build();
+    Supplier<DrainCheck> check =
+        () -> new DrainCheck(roster, globalState, List.of(view.build()), statuses);
+    assertThat(check.get().listPermanentBlockers(hosts)).as("while it answers").isNotEmpty();
+
+    statuses.remove(2);
+    assertThat(check.get().listPermanentBlockers(hosts)).isEmpty();
+    assertThat(check.get().listBlockers(0)).isEmpty();
+
+    view.addMembersBuilder().setHost(2);
+    assertThat(check.get().listBlockers(0)).singleElement().asString().contains("too: d00-h02");
   }
 
   private String listPermanentBlockers(Integer... hosts) {

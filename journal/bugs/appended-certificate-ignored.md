@@ -1,0 +1,13 @@
+# An appended certificate was ignored, and an expired one was served
+
+**Found by** a model, on real processes of 0.4.0. A certificate without its `END` line, or in UTF-16, was skipped without a warning. A private key in the file disabled the caller with a false message. Of two keystore entries, the alias decided which was served.
+
+**Cause.** The JDK stops at the first incomplete block, and its default key manager ignores validity.
+
+**Fix.** `CallerFiles` parses each block alone, skips keys, and names a damaged block. `ServerCertificate` drops invalid entries if a valid one exists, and otherwise warns.
+
+**Test.** Both cases of `CertificateFilesTest` failed without the fix.
+
+**Cost.** A damaged block now disables its caller until the file is repaired, like any other unusable file.
+
+**Open.** Two tokens that were joined without a newline look like one valid token.
