@@ -3,13 +3,16 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.SignedOperatorChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +100,28 @@ class RemovalBudgetTest {
     driver.runFor(3_000);
     assertThat(driver.clusterState.getHead(0).getHeight()).isEqualTo(height);
     assertThat(driver.machine.listGroupTransitions()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A concurrent removal in another domain voids a signed change",
+      messagePattern = "d02-h05 is removed")
+  void aChangeThatHadToWaitForACheckpointIsAppliedWithItsFirstSignatures() {
+    ChangeDriver changes = new ChangeDriver(driver);
+    SignedOperatorChange second = changes.signChange(List.of(0, 1), createRemoval("d02-h05"));
+    driver.joinFilter = _ -> false;
+    assertThat(applyChange(createRemoval("d01-h05"))).isEmpty();
+    changes.submitChange(second);
+    assertThat(driver.records.stream().filter(ManagementRecord::hasOperatorChange))
+        .allMatch(record -> record.getOperatorChange().getError().matches("|" + UNSETTLED + ".*"));
+    driver.joinFilter = _ -> true;
+    driver.runFor(10_000);
+
+    changes.submitChange(second);
+
+    assertThat(driver.clusterState.getRoster().getMembership().getHostsList())
+        .as("d02-h05 is removed")
+        .anyMatch(host -> host.getName().equals("d02-h05") && host.getRemoved());
   }
 
   private List<Integer> listEndorserDomains() {

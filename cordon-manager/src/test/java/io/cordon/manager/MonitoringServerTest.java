@@ -3,6 +3,7 @@ package io.cordon.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
@@ -109,6 +110,17 @@ class MonitoringServerTest {
         assertThat(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs))
             .isGreaterThanOrEqualTo(2);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A page that is opened while the manager recovers never refreshes",
+      messagePattern = "recovering its storage.*to contain")
+  void thePageOfARecoveringManagerRefreshes(@TempDir Path root) throws Exception {
+    try (TestHosts hosts = new TestHosts(root);
+        MonitoringServer _ = createServer(hosts.getEndpoint(0), Runnable::run, Optional::empty)) {
+      assertThat(hosts.fetchPage(0, "/")).containsAnyOf("/status.js", "http-equiv=\"refresh\"");
     }
   }
 

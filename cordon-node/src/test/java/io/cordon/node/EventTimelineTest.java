@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ClusterOverview.Recovery;
 import io.cordon.protocol.LocalClusterState;
@@ -84,6 +85,20 @@ class EventTimelineTest {
     assertThat(timeline.listRecoveries()).hasSize(EventTimeline.MAX_RECOVERIES);
     assertThat(timeline.listEvents()).hasSize(EventTimeline.MAX_EVENTS);
     assertThat(timeline.listEvents().getFirst().logTimeMs()).isEqualTo(clusterState.getLogTimeMs());
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A purgatory that a host learns of after its restart has the time of the restart",
+      messagePattern = "time of the purgatory.*but was: 100L")
+  void aPurgatoryFromBeforeAFullUpdateKeepsItsTime() {
+    GlobalState.Builder globalState = createPurgatory(6);
+    globalState.addPurgatoryBuilder().setHost(5).setStartTimeMs(20);
+    applyUpdate(createViewUpdate(0, 1, 2, 3).setFull(true).setGlobalState(globalState));
+
+    assertThat(timeline.listEvents().getFirst().logTimeMs())
+        .as("time of the purgatory")
+        .isEqualTo(20);
   }
 
   private List<String> listEvents() {

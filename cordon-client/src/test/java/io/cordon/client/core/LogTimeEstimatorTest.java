@@ -3,6 +3,7 @@ package io.cordon.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
@@ -38,6 +39,22 @@ class LogTimeEstimatorTest {
     }
     assertThat(estimator.isConfirmed()).isTrue();
     assertThat(estimator.getLogTimeMs()).isEqualTo(LOG_TIME_MS);
+  }
+
+  /** With max_request_lifetime_ms 2000, a client asks for a deadline in 1600 ms. */
+  @Test
+  @ExpectedFailure(
+      reason = "A clock that is under 1 s ahead gives deadlines beyond a short request lifetime",
+      messagePattern = "lifetime in log time.*2300L")
+  void aToleratedLeadOfTheWallClockDoesNotExtendDeadlines() throws InvalidMessageException {
+    LogTimeEstimator estimator = new LogTimeEstimator(() -> LOG_TIME_MS + 700, () -> 0);
+    for (int host = 0; host < 7; host++) {
+      estimator.addReport(host, certifyState(LOG_TIME_MS), 0, 0);
+    }
+
+    assertThat(estimator.computeDeadlineMs(1_600) - LOG_TIME_MS)
+        .as("lifetime in log time")
+        .isLessThanOrEqualTo(2_000);
   }
 
   private VerifiedState certifyState(long logTimeMs) throws InvalidMessageException {

@@ -2,6 +2,7 @@ package io.cordon.manager.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
@@ -18,6 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** Seven domains, and one group in the first five. */
 class HealthSummaryTest {
+  private static final String GREEN_BANNER = "id=\"health\" class=\"healthy\"";
+
+  private final DurationHistogram latency = new DurationHistogram();
   private final GlobalState.Builder globalState = GlobalState.newBuilder();
   private int hostsPerDomain = 1;
   private boolean inGracePeriod;
@@ -58,6 +62,32 @@ class HealthSummaryTest {
     assertThat(renderPage(List.of(), 0)).contains(">Serving. ");
   }
 
+  @Test
+  @ExpectedFailure(
+      reason = "The hosts of domains that have stopped the log are shown as active",
+      messagePattern = "not to contain.*d06-h00: active")
+  void hostsOfMissingDomainsAreNotShownAsActive() {
+    assertThat(renderPage(List.of(4, 5, 6), 0)).doesNotContain("d06-h00: active");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The banner is green while a host is in purgatory",
+      messagePattern = "not to contain.*id=\"health\" class=\"healthy\"")
+  void aHostInPurgatoryIsANotice() {
+    globalState.addPurgatoryBuilder().setHost(6);
+    assertThat(renderPage(List.of(), 0)).doesNotContain(GREEN_BANNER);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The banner is green while requests take over 5 s",
+      messagePattern = "not to contain.*id=\"health\" class=\"healthy\"")
+  void aLatencyOfSecondsIsANotice() {
+    IntStream.range(0, 100).forEach(_ -> latency.addDuration(6_000));
+    assertThat(renderPage(List.of(), 0)).doesNotContain(GREEN_BANNER);
+  }
+
   private String renderPage(List<Integer> missingDomains, int failedCount) {
     View.Builder view = View.newBuilder().setReplicaCount(5);
     IntStream.range(0, 5).forEach(host -> view.addMembersBuilder().setHost(host).setDomain(host));
@@ -72,7 +102,7 @@ class HealthSummaryTest {
             /* activeTimeMs= */ 1_000,
             missingDomains,
             inGracePeriod,
-            new RequestSummary(10_000, 100, failedCount, Map.of(), new DurationHistogram()),
+            new RequestSummary(10_000, 100, failedCount, Map.of(), latency),
             List.of(),
             List.of(),
             ActivityReports.NONE);

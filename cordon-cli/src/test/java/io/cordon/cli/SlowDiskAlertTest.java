@@ -1,0 +1,62 @@
+package io.cordon.cli;
+
+import static io.cordon.fixtures.ExternalPrograms.findProgram;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowDiskAlertTest {
+  private static final String RULE_TEST =
+      """
+      rule_files: ['%s']
+      tests:
+        - interval: 1m
+          input_series:
+            - {series: 'cordon_storage_log_unsynced_bytes{instance="a"}', values: %dx10}
+          alert_rule_test:
+            - eval_time: 10m
+              alertname: CordonStorageSlow
+              exp_alerts:
+                - exp_labels: {severity: warning, instance: a}
+                  exp_annotations: {summary: The disk of a is slow.}
+      """;
+
+  @TempDir Path directory;
+  private Path promtool;
+
+  @BeforeEach
+  void findPromtool() {
+    promtool = findProgram("promtool");
+  }
+
+  @Test
+  void aLargeBacklogRaisesTheAlert() throws Exception {
+    assertThat(evaluateRules(32 << 20)).contains("SUCCESS");
+  }
+
+  /** A host whose syncs took 1.5 s lost its replicas, so its backlog stayed below 220,000 bytes. */
+  @Test
+  @ExpectedFailure(
+      reason = "CordonStorageSlow needs a backlog, which a host without replicas never has",
+      messagePattern = "alertname: CordonStorageSlow.*got:\\[\\]")
+  void aSlowDiskWithoutReplicasRaisesTheAlert() throws Exception {
+    assertThat(evaluateRules(220_000)).contains("SUCCESS");
+  }
+
+  private String evaluateRules(int unsyncedBytes) throws Exception {
+    Path rules = Path.of("../examples/monitoring/alerts.yml").toRealPath();
+    Path input =
+        Files.writeString(directory.resolve("test.yml"), RULE_TEST.formatted(rules, unsyncedBytes));
+    Process process =
+        new ProcessBuilder(promtool.toString(), "test", "rules", input.toString())
+            .redirectErrorStream(true)
+            .start();
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
+  }
+}
