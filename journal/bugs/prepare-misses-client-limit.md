@@ -4,6 +4,8 @@
 
 **Cause.** Each part was checked against the present state alone.
 
-**Fix.** `ChangeChecks` also plans all parts together.
+**Fix.** `ChangeChecks` also applies the clients of all parts to one plan.
 
-**Test.** `ClientLimitTest` fails without that plan.
+**Test.** `ClientLimitTest` covers 65,536 and 65,537 clients. The finder's script failed before the fix.
+
+**A failed attempt.** Planning the parts as one change exceeded the size limit of a change, so it refused every large table. The script passed for that wrong reason, and `EnrolmentIT` showed it.

@@ -3,12 +3,14 @@ package io.cordon.cluster.operator;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
+import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupTransition;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.RedundancyLoss;
@@ -108,6 +110,18 @@ public record ChangeContext(
   /** Returns the membership after {@code change}. */
   public Roster planRoster(OperatorChange change) throws InvalidMessageException {
     return new Roster(OperatorPlan.createPlan(this, change).membership.build());
+  }
+
+  /** Checks the client actions of {@code parts} in succession. The log does not call this. */
+  public void validateClientParts(List<OperatorChange> parts) throws InvalidMessageException {
+    ClientPlan plan = new ClientPlan(this);
+    for (OperatorChange part : parts) {
+      for (OperatorAction action : part.getActionsList()) {
+        if (ClientActions.findClient(action).isPresent()) {
+          plan.applyAction(action);
+        }
+      }
+    }
   }
 
   /** Returns the result of {@code change} under the active protocol version. */

@@ -78,10 +78,8 @@ public record ChangeChecks(boolean force) {
   static void checkCombinedParts(ChangeContext context, List<OperatorChange> parts)
       throws IOException {
     if (parts.size() > 1) {
-      OperatorChange.Builder combined = parts.getFirst().toBuilder().clearActions();
-      parts.forEach(part -> combined.addAllActions(part.getActionsList()));
       try {
-        context.planRoster(combined.build());
+        context.validateClientParts(parts);
       } catch (InvalidMessageException e) {
         throw createRejection(e);
       }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClientLimitTest {
-  private static final int ENROLLED_COUNT = 65_534;
+  private static final int ENROLLED_COUNT = 63_536;
 
   private final TestCluster cluster = TestCluster.newBuilder().build();
 
@@ -34,9 +34,9 @@ class ClientLimitTest {
             List.of(),
             cluster.getRoster().getActiveDomains());
     List<OperatorChange> parts =
-        IntStream.range(0, 3).mapToObj(ClientLimitTest::createPart).toList();
+        IntStream.range(0, 2_001).mapToObj(ClientLimitTest::createPart).toList();
 
-    ChangeChecks.checkCombinedParts(context, parts.subList(0, 2));
+    ChangeChecks.checkCombinedParts(context, parts.subList(0, 2_000));
     assertThatThrownBy(() -> ChangeChecks.checkCombinedParts(context, parts))
         .hasMessageContaining("more than 65536 clients");
   }
