@@ -6,4 +6,4 @@
 
 **Fix.** `Pkcs11Key` refuses an id or a label that another Ed25519 key has.
 
-**Test.** `Pkcs11IT.aKeyWithTheIdOrLabelOfAnotherKeyIsNotGenerated` failed without the fix.
+**Test.** `Pkcs11IT.aKeyWithTheIdOrLabelOfAnotherKeyIsNotGenerated`. It was not run without the fix; the finder's script failed before it, and passes now.
