@@ -96,6 +96,17 @@ class ServiceIsolationTest {
     assertThat(readResult("a")).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aStringOutsideLatin1HasItsSpecifiedHash(int version) throws IOException {
+    buildJar("return new String(name, \"UTF-8\").hashCode();", "");
+    loadService(version);
+
+    for (String name : List.of("€", "Wałęsa")) {
+      assertThat(readResult(name)).isEqualTo(name.hashCode());
+    }
+  }
+
   @Test
   void anInflaterThatARequestClosedIsOpenInTheNextRequest() throws IOException {
     buildJar(

@@ -10,6 +10,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
@@ -35,7 +37,12 @@ final class JdkPatch {
     }
     patch.removeNondeterminism();
     patch.limitBuffers();
-    if (ProcessKind.valueOf(arguments[1]) == ProcessKind.CURRENT) {
+    ProcessKind kind = ProcessKind.valueOf(arguments[1]);
+    // Release 0.4.0 signed the rejections that the null field caused.
+    if (kind != ProcessKind.RELEASE_0_4) {
+      patch.bypassAccessField();
+    }
+    if (kind == ProcessKind.CURRENT) {
       new HostPatch(patch.editor).applyPatch();
     }
     patch.editor.writeJars(Path.of(arguments[0]));
@@ -77,6 +84,29 @@ final class JdkPatch {
                             code ->
                                 callHook(code.aload(0), "hashClass", "(Ljava/lang/Class;)I")
                                     .ireturn()))));
+  }
+
+  /**
+   * The patched {@code Class.hashCode} initializes {@code ArraysSupport} so early that its field
+   * {@code JLA} stays null. The hash of a string outside Latin-1 needs that object.
+   */
+  private void bypassAccessField() throws IOException {
+    editor.patchClass(
+        "jdk/internal/util/ArraysSupport",
+        ClassTransform.transformingMethodBodies(
+            (code, element) -> {
+              if (element instanceof FieldInstruction access
+                  && access.opcode() == Opcode.GETSTATIC
+                  && access.name().equalsString("JLA")) {
+                code.invokestatic(
+                    ClassDesc.of("jdk.internal.access.SharedSecrets"),
+                    "getJavaLangAccess",
+                    MethodTypeDesc.of(access.typeSymbol()));
+                editor.recordEdit();
+              } else {
+                code.with(element);
+              }
+            }));
   }
 
   private void normalizeMembers(CodeBuilder code, CodeElement element) {

@@ -10,7 +10,7 @@ enum ProcessKind {
 
   /**
    * Runs new heights under containment version 0, whose results can depend on the JVM options that
-   * the hosts have in common. It is configured like {@link #RELEASE_0_4}.
+   * the hosts have in common. It has the options of {@link #RELEASE_0_4}.
    */
   CONTAINMENT_VERSION_0,
 
