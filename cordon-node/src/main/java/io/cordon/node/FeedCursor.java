@@ -21,6 +21,9 @@ final class FeedCursor {
   long lastHeartbeatMs;
   long lastPageMs = Long.MIN_VALUE / 2;
 
+  /** When the last page with an update was sent. An empty page carries no log time. */
+  long lastUpdateMs = Long.MIN_VALUE / 2;
+
   private final BitSet objects = new BitSet();
 
   /** The commit of each placement on the host that its last heartbeat did not yet reflect. */
@@ -35,6 +38,7 @@ final class FeedCursor {
     sentIndex = commitIndex;
     scannedIndex = commitIndex;
     lastPageMs = Long.MIN_VALUE / 2;
+    lastUpdateMs = Long.MIN_VALUE / 2;
   }
 
   void applyHeartbeat(Heartbeat heartbeat, long nowMs) {

@@ -114,7 +114,7 @@ final class FeedPublisher {
     FeedPage.Builder page =
         pageFactory.get().setTerm(term).setPreviousCommitIndex(cursor.sentIndex);
     long idleMs = nowMs - cursor.lastPageMs;
-    addUpdates(page, cursor, idleMs >= TIME_UPDATE_INTERVAL_MS);
+    addUpdates(page, cursor, nowMs);
     // An empty page names the validator and reveals a lost page while the log is stalled.
     if (page.getUpdatesCount() > 0 || idleMs >= FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
       cursor.lastPageMs = nowMs;
@@ -128,10 +128,11 @@ final class FeedPublisher {
     }
   }
 
-  private void addUpdates(FeedPage.Builder page, FeedCursor cursor, boolean timeUpdateDue) {
+  private void addUpdates(FeedPage.Builder page, FeedCursor cursor, long nowMs) {
     if (cursor.scannedIndex >= commitIndex) {
       return;
     }
+    boolean timeUpdateDue = nowMs - cursor.lastUpdateMs >= TIME_UPDATE_INTERVAL_MS;
     Iterable<ClusterUpdate> updates =
         backlog.hasUpdate(cursor.scannedIndex + 1)
             ? decodeUpdatesAfter(cursor.scannedIndex)
@@ -142,6 +143,7 @@ final class FeedPublisher {
       if (hasContent(filtered) || (last && timeUpdateDue)) {
         page.addUpdates(filtered);
         cursor.sentIndex = update.getCommitIndex();
+        cursor.lastUpdateMs = nowMs;
       }
     }
     cursor.scannedIndex = commitIndex;

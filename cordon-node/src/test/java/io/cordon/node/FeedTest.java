@@ -74,6 +74,24 @@ class FeedTest {
     assertThat(subscriber.clusterState.getCommitIndex()).isEqualTo(1_100);
   }
 
+  @Test
+  void hostLearnsTheLogTimeFromCommitsThatDirectlyFollowEmptyPages() {
+    List<FeedPage> pages = subscriber.pages;
+    for (int i = 0; i < 5; i++) {
+      pages.clear();
+      assertThat(cluster.runUntil(() -> pages.stream().anyMatch(FeedTest::isEmptyPage), 1_000))
+          .isTrue();
+      commitIndex++;
+      standbys
+          .getFirst()
+          .publisher
+          .publishUpdate(ClusterUpdate.newBuilder().setCommitIndex(commitIndex).build());
+      cluster.runForMs(50);
+    }
+
+    assertThat(subscriber.clusterState.getCommitIndex()).isEqualTo(commitIndex);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void neitherTheValidatorsHostNorAnotherSubmitsAnExpiredVote(int host) {
@@ -115,6 +133,10 @@ class FeedTest {
     }
   }
 
+  private static boolean isEmptyPage(FeedPage page) {
+    return page.getUpdatesCount() == 0;
+  }
+
   private static List<Long> listOddNumbersBelow(long limit) {
     return LongStream.range(0, limit).filter(number -> number % 2 == 1).boxed().toList();
   }
@@ -124,6 +146,7 @@ class FeedTest {
     final FeedPublisher publisher;
     final FeedSubscriber feed;
     final List<Long> heights = new ArrayList<>();
+    final List<FeedPage> pages = new ArrayList<>();
     int fullUpdateCount;
 
     FeedHost(HostContext context) {
@@ -145,6 +168,7 @@ class FeedTest {
     public void onPeerMessage(int host, Channel channel, ByteString bytes) {
       FeedMessage message = Messages.parseTrusted(FeedMessage.parser(), bytes);
       if (message.hasPage()) {
+        pages.add(message.getPage());
         feed.onPage(host, message.getPage());
       } else {
         publisher.onHeartbeat(host, message.getHeartbeat());
