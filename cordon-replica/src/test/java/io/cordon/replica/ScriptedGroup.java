@@ -44,6 +44,7 @@ final class ScriptedGroup {
   int listedCheckpointCount = 3;
   boolean acceptsJoins = true;
   boolean acceptsReports = true;
+  boolean recordsChanges;
 
   private final ClusterIdentity cluster;
   private final int object;
@@ -328,6 +329,7 @@ final class ScriptedGroup {
             .setLogTimeMs(logTimeMs)
             .setConfigDigest(MessageDigests.hashConfig(cluster.getInitialConfig()))
             .setCheckpoint(logTimeMs >= nextCheckpointMs)
+            .setRecordsChanges(recordsChanges)
             .build();
     entries.add(entry);
     update.addEntries(entry);

@@ -87,7 +87,7 @@ final class ChangeBackfill {
     ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setObject(object);
     long missingMs = context.environment.getChangeDisk().getRetentionMs();
     if (walksByObject.get(object) instanceof ChainWalk walk && walk.execution.equals(execution)) {
-      if (walk.checked && !store.hasUnwrittenCopy(object) && !store.hasFailedWrite()) {
+      if (walk.checked && isChainDurable(walk)) {
         return status
             .setChangeHistory(
                 walk.gap == null
@@ -104,6 +104,16 @@ final class ChangeBackfill {
         .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)
         .setMissingChangeMs(missingMs)
         .build();
+  }
+
+  /**
+   * A walk also accepts blocks that are only in memory. The copy's replay restores only those that
+   * it has executed, and a retired copy or an endorser can have added those up to its base height.
+   */
+  private boolean isChainDurable(ChainWalk walk) {
+    return !store.hasUnwrittenCopy(walk.object)
+        && !store.hasFailedWrite()
+        && store.getDurableHeight(walk.object) >= walk.execution.getBaseHeight();
   }
 
   void acceptReply(int host, ChangeReply reply) {

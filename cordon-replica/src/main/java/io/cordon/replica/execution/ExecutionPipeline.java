@@ -93,6 +93,7 @@ public final class ExecutionPipeline {
   private final OrderLog order;
   private final BatchStore batches;
   private final Listener listener;
+  private final long baseHeight;
   private final Runnable configCallback = this::advanceExecution;
   private StepExecutor stepExecutor = Step::executeBatch;
   private @Nullable ObjectState state;
@@ -129,6 +130,7 @@ public final class ExecutionPipeline {
     this.order = order;
     this.batches = batches;
     this.listener = listener;
+    this.baseHeight = baseHeight;
     executedHeight = baseHeight;
     releasedHeight = baseHeight;
     syncedHeight = baseHeight;
@@ -272,6 +274,10 @@ public final class ExecutionPipeline {
 
   public long getStateBytes() {
     return state == null ? 0 : state.getByteCount();
+  }
+
+  public long getBaseHeight() {
+    return baseHeight;
   }
 
   public long getExecutedHeight() {

@@ -1,0 +1,79 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.TransferMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a copy reports that its change history is complete. */
+class ChangeHistoryStatusTest {
+  private static final int HOST = 3;
+
+  private final ReplicaHarness harness = new ReplicaHarness(4);
+
+  @Test
+  void aNewCopyIsCompleteOnlyWhenTheBlocksOfARetiredCopyAreDurable() {
+    harness.group.recordsChanges = true;
+    harness.group.acceptsJoins = false;
+    SimulatedNetwork.Filter filter = harness.blockChannel(HOST, Channel.TRANSFER);
+    harness.removeMember(HOST);
+    harness.cluster.runForMs(100);
+    harness.runLoad(0, 1_500);
+    // The last height is a checkpoint, so the new copy executes nothing.
+    harness.cluster.runForMs(2_000);
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(2_000);
+    assertThat(getFileBytes()).isZero();
+
+    // The retired copy is stuck, so the candidate downloads the state.
+    long replicaId = harness.group.addCandidate(HOST);
+    harness.waitUntil(() -> harness.getStatus(HOST).getReplicaId() == replicaId, 1_000);
+    assertThat(harness.getReplicas(HOST).getStatuses()).hasSize(2);
+    harness.cluster.getNetwork().removeFilter(filter);
+    delayDownloadUntilRetiredCopyCatchesUp();
+    harness.waitUntil(this::isHistoryComplete, 5_000);
+    long fileBytesAtCompletion = getFileBytes();
+    harness.cluster.runForMs(3_000);
+
+    assertThat(fileBytesAtCompletion).isPositive().isEqualTo(getFileBytes());
+  }
+
+  private void delayDownloadUntilRetiredCopyCatchesUp() {
+    List<Runnable> delayedSends = new ArrayList<>();
+    SimulatedNetwork.Filter filter =
+        (from, to, channel, frame) -> {
+          if (from != HOST || channel != Channel.TRANSFER) {
+            return true;
+          }
+          TransferMessage message = Messages.parseTrusted(TransferMessage.parser(), frame);
+          if (message.getChunkRequestsCount() == 0) {
+            return true;
+          }
+          delayedSends.add(() -> harness.sendMessage(from, to, channel, message));
+          return false;
+        };
+    harness.cluster.getNetwork().addFilter(filter);
+    harness.waitUntil(
+        () ->
+            harness.getReplicas(HOST).getStatuses().getFirst().getExecutedHeight()
+                == harness.group.entries.size(),
+        3_000);
+    harness.cluster.getNetwork().removeFilter(filter);
+    delayedSends.forEach(Runnable::run);
+  }
+
+  private boolean isHistoryComplete() {
+    return harness.getStatus(HOST).getChangeHistory()
+        == ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE;
+  }
+
+  private long getFileBytes() {
+    return harness.getMetric(HOST, "change_file_bytes");
+  }
+}
