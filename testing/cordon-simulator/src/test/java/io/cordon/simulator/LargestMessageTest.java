@@ -21,6 +21,7 @@ import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.SignedGap;
 import io.cordon.simulator.checks.ChannelSchemas;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,8 +187,17 @@ class LargestMessageTest {
     return cluster.getHost(RECEIVER).getHandler(Node.class);
   }
 
+  /** Only every fourth full collection of the serial collector leaves no dead space. */
   private static long measureLiveBytes() {
+    return LongStream.range(0, 4).map(_ -> collectGarbage()).min().orElseThrow();
+  }
+
+  /** The current usage would also count a new allocation buffer, which can have over 10 MB. */
+  private static long collectGarbage() {
     System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 }
