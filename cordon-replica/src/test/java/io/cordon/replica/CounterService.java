@@ -18,6 +18,11 @@ final class CounterService implements Service {
   /** A payload with this prefix also replaces {@link #FILL_BYTES} of values that it names. */
   static final String FILL_PREFIX = "fill ";
 
+  /** The values of such a payload expire after {@link #FILL_LIFETIME_MS}. */
+  static final String EXPIRING_FILL_PREFIX = FILL_PREFIX + "expiring ";
+
+  static final long FILL_LIFETIME_MS = 60_000;
+
   static final long FILL_BYTES = 192_000;
 
   private static final int FILL_VALUE_BYTES = 16_000;
@@ -53,7 +58,13 @@ final class CounterService implements Service {
     String text = new String(payload, UTF_8);
     if (text.startsWith(FILL_PREFIX)) {
       for (int index = 0; index < FILL_BYTES / FILL_VALUE_BYTES; index++) {
-        context.put((text + " " + index).getBytes(UTF_8), Arrays.copyOf(next, FILL_VALUE_BYTES));
+        byte[] key = (text + " " + index).getBytes(UTF_8);
+        byte[] value = Arrays.copyOf(next, FILL_VALUE_BYTES);
+        if (text.startsWith(EXPIRING_FILL_PREFIX)) {
+          context.put(key, value, context.getLogTimeMs() + FILL_LIFETIME_MS);
+        } else {
+          context.put(key, value);
+        }
       }
     }
     return next;

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedStateDisk;
 import io.cordon.protocol.proto.RefusalReason;
 import java.util.List;
@@ -59,6 +60,31 @@ class DiskSpaceTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "Only batches purge, and a host that is short of space admits too few requests",
+      messagePattern = "shortage after the expiry")
+  void aHostWhoseReserveIsTakenByExpiredEntriesServesAgain() {
+    getDisk().setCapacityBytes(5 * STATE_BYTES);
+    writeValues(CounterService.EXPIRING_FILL_PREFIX);
+    harness.runLoad(0, 10_000);
+    harness.cluster.runForMs(CounterService.FILL_LIFETIME_MS);
+    // The host frees its garbage first.
+    for (int round = 0; round < 4; round++) {
+      getDisk().setCapacityBytes(getDisk().countBytes() + (26 << 20));
+      harness.cluster.runForMs(10_000);
+    }
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isNotEmpty();
+
+    for (int step = 0; step < 1_200; step++) {
+      harness.sendIncrement(HOST);
+      harness.cluster.runForMs(50);
+    }
+    assertThat(harness.getReplicas(HOST).findDiskShortage())
+        .as("shortage after the expiry")
+        .isEmpty();
+  }
+
+  @Test
   void aStaleCopyMakesWayForItsSuccessor() {
     harness.getHost(HOST).crash();
     harness.removeMember(HOST);
@@ -95,10 +121,14 @@ class DiskSpaceTest {
   }
 
   private void replaceAllValues() {
+    writeValues(CounterService.FILL_PREFIX);
+  }
+
+  private void writeValues(String prefix) {
     for (int start = 0; start < REQUEST_COUNT; start += 10) {
       List<Long> callIds =
           IntStream.range(start, start + 10)
-              .mapToObj(index -> harness.createRequest(0, 0, CounterService.FILL_PREFIX + index))
+              .mapToObj(index -> harness.createRequest(0, 0, prefix + index))
               .map(request -> harness.sendRequest(0, request))
               .toList();
       callIds.forEach(harness::waitForCount);
