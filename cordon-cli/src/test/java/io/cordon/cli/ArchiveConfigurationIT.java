@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.backup.proto.ArchiveManifest;
 import io.cordon.execution.ServiceEntries;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.StateFile;
@@ -98,6 +99,21 @@ class ArchiveConfigurationIT {
       }
     }
     assertThat(countRestoredEntries("written", writeTime)).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A change of clients also advances the time of the service's configuration",
+      messagePattern = "restored entries")
+  void aLaterRevocationRevivesNoPurgedRecord() throws IOException {
+    registerPrescription("clients/client-0000.key", "RX", 1);
+    runCommand(0, "backup GENESIS --output @backup");
+    setRetention(0);
+    Instant purgeTime = fetchLogTime();
+    cluster.applyChange("revoke_client: client-0000");
+    runCommand(0, "archive GENESIS --output @archive");
+
+    assertThat(countRestoredEntries("restored", purgeTime)).as("restored entries").isZero();
   }
 
   @Test
