@@ -43,3 +43,4 @@ From the `*CostTest`s, with a print statement added.
 | The fixes of upgrades, conflicts, consumers, the gateway and page files | 42b32f81, cc2a1bca | Five upgrades under load from 0.2.0, 0.3.0 and 0.4.0, and seven rounds of kills | 3, of which 2 were gaps in the fixes |
 | The fixes of the change history and of holders | c961bd82 | A recorded history of 5,503 attempts on 7 domains, with its feed and no violation; an upgrade from 0.4.0; an import and a rise of f | 3: two gaps in the fixes, and one regression |
 | The fixes of restores, the log and the disk reserve | 51d44e37 | Backups, archives, indexes, cursors and receipts of the real 0.4.0; 1,065 requests through changes and stalls; nearly full disks | 2, of which one is a regression |
+| The fixes of jars and message bounds | 28c914b2, 51d44e37 | 37 JDK expressions before and after an upgrade from 0.4.0; two floods of 30 s that failed none of 1,331 requests | 5, of which one is a regression |
