@@ -13,4 +13,5 @@ Heights of 0.4.0 replay without the fix, so that their rejections remain.
 
 ## What remains
 
-By reading: if optimized code of 0.4.0 hashed such a string in a confirmed request, a replay that is not yet optimized throws instead. The backup of the upgrade restores without a replay.
+If optimized code of 0.4.0 hashed such a string in a confirmed request, a replay that is not yet optimized throws instead. The backup of the upgrade restores without a replay.
+`ServiceCacheEvidenceTest.aReplayFindsASignedResultThatNeededAnOptimizedStringHash` is an expected failure. No fix was tried.

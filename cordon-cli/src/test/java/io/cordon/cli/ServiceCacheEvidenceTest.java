@@ -283,6 +283,32 @@ class ServiceCacheEvidenceTest {
         .isEqualTo(2L);
   }
 
+  /** Today's process stands in for the optimized code of 0.4.0, in which the hash did not throw. */
+  @Test
+  @ExpectedFailure(
+      reason = "In 0.4.0, the compiler decided whether the hash of a string outside Latin-1 threw",
+      messagePattern = "(?s)status of the replay.*EXECUTED.*SERVICE_FAILED")
+  void aReplayFindsASignedResultThatNeededAnOptimizedStringHash() throws IOException {
+    containmentVersion = 2;
+    installJar(
+        "static long computeStep(byte[] name) { return new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode(); }");
+    ServiceCatalog host = new ServiceCatalog(directory);
+    ExecutionInput currentInput = createInput("Wałęsa");
+    Service signer =
+        host.findService(version, currentInput.entry(), currentInput.batch()).orElseThrow();
+    ruleSet = RuleSet.RELEASE_0_4;
+    ExecutionInput input = createInput("Wałęsa");
+    ExecutedBatch signed =
+        new Step(input, signer, executor, _ -> false).executeBatch(ObjectState.EMPTY);
+    assertThat(listCounts(signed)).containsExactly((long) "Wałęsa".hashCode());
+
+    Service service = host.findService(version, input.entry(), input.batch()).orElseThrow();
+    Step step = new Step(input, service, executor, header -> !header.equals(signed.header()));
+    assertThat(step.executeBatch(ObjectState.EMPTY).results().getFirst().getStatus())
+        .as("status of the replay")
+        .isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
   @Test
   void aReplayMayAllocateMoreThanANewRequest() throws IOException {
     containmentVersion = 1;
