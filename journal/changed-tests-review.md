@@ -111,7 +111,7 @@ A model that wrote none of these changes read every test, fixture and checker th
 
 | weaker, or not extended | state |
 |---|---|
-| `ChangeDirectoryTest`: one test of the quarter rule replaces four | Two went with the free-space rule. The other two asserted that a full disk deletes no history, which is still promised. The new test does not vary the free space, so the old rule would pass it on a disk that is at least half empty. |
+| `ChangeDirectoryTest`: one test of the quarter rule replaces four | Two went with the free-space rule. The other two asserted that a full disk deletes no history, which is still promised. That test does not vary the free space, so `otherDataThatFillsTheDiskDoesNotReduceTheCapacity` was added. |
 | `ServiceCheckTest` lost its case of `user.language` | The product changed: properties are constants, and `ServiceHostIndependenceTest` varies the language. The other case keeps its assertions. Nothing shows any more that `service check` varies the locale. |
 | `LegacyHeightTest` uses containment version 3, not 2 | The product changed: a lie about a jar's height from before protocol version 5 excludes nobody, as `evidence.md` says |
 | The test kit's model is unchanged | As strict as before, but it ignores `already_cancelled`, so the history check accepts a wrong or missing flag |

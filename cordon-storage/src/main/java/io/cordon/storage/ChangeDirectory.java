@@ -3,6 +3,7 @@ package io.cordon.storage;
 import io.cordon.protocol.runtime.ChangeDisk;
 import io.cordon.protocol.runtime.StoreFiles;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -29,13 +30,17 @@ public final class ChangeDirectory implements ChangeDisk {
     return retentionMs;
   }
 
+  @Override
+  public long getCapacityBytes() throws IOException {
+    return computeCapacityBytes(Files.getFileStore(dataDirectory));
+  }
+
   /**
    * The free space does not count, because one cause can fill the disks of all holders. A file
    * system that reports no size sets no limit.
    */
-  @Override
-  public long getCapacityBytes() throws IOException {
-    long totalBytes = Files.getFileStore(dataDirectory).getTotalSpace();
+  static long computeCapacityBytes(FileStore fileStore) throws IOException {
+    long totalBytes = fileStore.getTotalSpace();
     return totalBytes > 0 ? totalBytes / 4 : Long.MAX_VALUE;
   }
 }
