@@ -42,10 +42,16 @@ final class ChangeFiles {
   private record Match(
       ByteString encoding, ChangeRun run, ChangeFile file, ChangeSpanOrBuilder span) {}
 
+  /** The file that takes the next runs of one kind, and the log time of its creation. */
+  private static final class Output {
+    @Nullable ChangeFile openFile;
+    long startTimeMs;
+  }
+
   private final ChangeDisk disk;
   private final List<ChangeFile> files = new ArrayList<>();
-  private @Nullable ChangeFile openFile;
-  private long openFileStartMs;
+  private final Output executedOutput = new Output();
+  private final Output copiedOutput = new Output();
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
 
@@ -53,23 +59,36 @@ final class ChangeFiles {
     this.disk = disk;
   }
 
-  /** Returns once the runs are durable. */
-  Usage appendRuns(List<ChangeRun> runs, long logTimeMs) throws IOException {
+  /**
+   * Returns once the runs are durable. Files are deleted in the order of their newest blocks, so
+   * {@code copiedRuns}, which can be of any age, share no file with {@code executedRuns}.
+   */
+  Usage appendRuns(List<ChangeRun> executedRuns, List<ChangeRun> copiedRuns, long logTimeMs)
+      throws IOException {
     try (StoreFiles store = openStore()) {
-      ChangeFile file = openFile;
-      openFile = null;
-      if (file == null
-          || file.hasMaxRuns()
-          || file.getByteCount() >= Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT)
-          || logTimeMs - openFileStartMs >= disk.getRetentionMs() / MIN_FILE_COUNT) {
-        file = new ChangeFile(nextNumber++, Map.of());
-        files.add(file);
-        openFileStartMs = logTimeMs;
-      }
-      file.appendRuns(store, runs);
-      openFile = file;
+      appendToFile(store, copiedOutput, copiedRuns, logTimeMs);
+      appendToFile(store, executedOutput, executedRuns, logTimeMs);
       return measureUsage();
     }
+  }
+
+  private void appendToFile(StoreFiles store, Output output, List<ChangeRun> runs, long logTimeMs)
+      throws IOException {
+    if (runs.isEmpty()) {
+      return;
+    }
+    ChangeFile file = output.openFile;
+    output.openFile = null;
+    if (file == null
+        || file.hasMaxRuns()
+        || file.getByteCount() >= Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT)
+        || logTimeMs - output.startTimeMs >= disk.getRetentionMs() / MIN_FILE_COUNT) {
+      file = new ChangeFile(nextNumber++, Map.of());
+      files.add(file);
+      output.startTimeMs = logTimeMs;
+    }
+    file.appendRuns(store, runs);
+    output.openFile = file;
   }
 
   /**
@@ -95,7 +114,7 @@ final class ChangeFiles {
         deleteFile(store, files.getFirst());
       }
       for (ChangeFile file : files) {
-        if (!file.equals(openFile)) {
+        if (!file.equals(executedOutput.openFile) && !file.equals(copiedOutput.openFile)) {
           file.sealFile(store);
         }
       }
@@ -225,8 +244,10 @@ final class ChangeFiles {
   }
 
   private void deleteFile(StoreFiles store, ChangeFile file) throws IOException {
-    if (file.equals(openFile)) {
-      openFile = null;
+    for (Output output : List.of(executedOutput, copiedOutput)) {
+      if (file.equals(output.openFile)) {
+        output.openFile = null;
+      }
     }
     file.deleteFile(store);
     files.remove(file);
@@ -270,6 +291,11 @@ final class ChangeFiles {
       }
     }
     files.forEach(this::tryLoadFile);
+    try {
+      capacityBytes = disk.getCapacityBytes();
+    } catch (IOException _) {
+      // The maintenance reads the capacity again, and reports a lasting error.
+    }
   }
 
   private void tryLoadFile(ChangeFile file) {

@@ -201,10 +201,11 @@ final class ChangeStore {
       collecting = new RunBuffer();
     }
     writeRunning = true;
-    List<ChangeRun> runs = writing.listRuns();
+    List<ChangeRun> executedRuns = writing.listRuns(/* executed= */ true);
+    List<ChangeRun> copiedRuns = writing.listRuns(/* executed= */ false);
     long nowMs = logTimeMs.getAsLong();
     queue.addTask(
-        () -> files.appendRuns(runs, nowMs),
+        () -> files.appendRuns(executedRuns, copiedRuns, nowMs),
         newUsage -> {
           usage = newUsage;
           writing = new RunBuffer();

@@ -18,17 +18,18 @@ final class RunBuffer {
   private static final class ObjectRuns {
     final List<ChangeRun.Builder> runs = new ArrayList<>();
     long firstHeight = Long.MAX_VALUE;
-    boolean hasCopiedBlock;
     long nextSequence;
     int lastRunBytes;
   }
 
-  private final Map<Integer, ObjectRuns> runsByObject = new TreeMap<>();
+  private final Map<Integer, ObjectRuns> executedRunsByObject = new TreeMap<>();
+  private final Map<Integer, ObjectRuns> copiedRunsByObject = new TreeMap<>();
   private long byteCount;
 
   void addBlock(EncodedBlock encoded, boolean executed) {
     ChangeBlock block = encoded.block();
-    ObjectRuns entry = runsByObject.computeIfAbsent(block.getObject(), _ -> new ObjectRuns());
+    ObjectRuns entry =
+        getRunsByObject(executed).computeIfAbsent(block.getObject(), _ -> new ObjectRuns());
     if (entry.nextSequence != block.getSequence() || entry.lastRunBytes >= FULL_RUN_BYTES) {
       entry.runs.add(
           ChangeRun.newBuilder()
@@ -38,11 +39,7 @@ final class RunBuffer {
     }
     ByteString encoding = encoded.encoding();
     entry.runs.getLast().addBlocks(encoding).setLastTimeMs(block.getLogTimeMs());
-    if (executed) {
-      entry.firstHeight = Math.min(entry.firstHeight, block.getHeight());
-    } else {
-      entry.hasCopiedBlock = true;
-    }
+    entry.firstHeight = Math.min(entry.firstHeight, block.getHeight());
     entry.nextSequence = block.getSequence() + 1;
     entry.lastRunBytes += encoding.size();
     byteCount += encoding.size();
@@ -54,22 +51,30 @@ final class RunBuffer {
 
   /** Returns the lowest height of the object's executed blocks, or {@link Long#MAX_VALUE}. */
   long getFirstHeight(int object) {
-    return runsByObject.get(object) instanceof ObjectRuns entry
+    return executedRunsByObject.get(object) instanceof ObjectRuns entry
         ? entry.firstHeight
         : Long.MAX_VALUE;
   }
 
   boolean hasCopiedBlock(int object) {
-    return runsByObject.get(object) instanceof ObjectRuns entry && entry.hasCopiedBlock;
+    return copiedRunsByObject.containsKey(object);
   }
 
   Stream<ChangeRun> streamRuns(int object) {
-    return Stream.ofNullable(runsByObject.get(object))
-        .flatMap(entry -> entry.runs.stream())
-        .map(ChangeRun.Builder::build);
+    return Stream.of(executedRunsByObject, copiedRunsByObject)
+        .flatMap(runsByObject -> Stream.ofNullable(runsByObject.get(object)))
+        .flatMap(RunBuffer::buildRuns);
   }
 
-  List<ChangeRun> listRuns() {
-    return runsByObject.keySet().stream().flatMap(this::streamRuns).toList();
+  List<ChangeRun> listRuns(boolean executed) {
+    return getRunsByObject(executed).values().stream().flatMap(RunBuffer::buildRuns).toList();
+  }
+
+  private Map<Integer, ObjectRuns> getRunsByObject(boolean executed) {
+    return executed ? executedRunsByObject : copiedRunsByObject;
+  }
+
+  private static Stream<ChangeRun> buildRuns(ObjectRuns entry) {
+    return entry.runs.stream().map(ChangeRun.Builder::build);
   }
 }

@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeStoreTest {
   private final SimulatedCluster cluster =
@@ -226,6 +228,31 @@ class ChangeStoreTest {
     // Otherwise the host would copy the deleted blocks again, and be waited for.
     assertServes(chain, 10_000, (int) store.getExpiryTimeMs() / 10);
     assertServes(chain, 10_000, 8_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 11_000})
+  void deletesTheOldestCopiedBlocksFirst(int copyDelayMs) {
+    disk.capacityBytes = 200_000;
+    cluster.runForMs(copyDelayMs);
+    // The backfill copies the newest blocks first, while the copy executes later ones.
+    for (int index = 0; index < 8; index++) {
+      chain
+          .getBlocks()
+          .subList(1_400 - 200 * index, 1_600 - 200 * index)
+          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+      writeBlocks(chain, 1_600 + index, 1_601 + index);
+    }
+    int sequence = 1_608;
+    for (; disk.files.countBytes() <= disk.capacityBytes; sequence += 50) {
+      writeBlocks(chain, sequence, sequence + 50);
+    }
+    cluster.runForMs(11_000);
+
+    assertThat(readPath(chain.createPath(1, 0)).getBlocksList()).isEmpty();
+    assertServes(chain, 1_600, 1_400);
+    assertServes(chain, sequence, 800);
+    assertThat(store.getExpiryTimeMs()).isLessThanOrEqualTo(10_000);
   }
 
   @Test
