@@ -15,7 +15,7 @@ Hosts report for each copy whether its history is complete, being copied or unav
 
 With at most 2f copies, reports alone cannot tell f hostile holders that claim to copy from correct ones that copy beside hostile ones that claim to be complete. Only time can. So a holder must follow a schedule that ends after a day, and up to f late domains are ignored if another holder has finished. A liar that reports no progress costs a minute, and one that invents progress up to a day. It costs nothing where f + 2 domains are complete. The reference history of 72 hours needs about 6 hours, computed from 64 blocks a request and 50 requests a second.
 
-The copy that replaces a lost one can be on any host, so a host with a lost disk asks the holders of all objects. Other starts ask only about the host's own incomplete objects, because a power loss of 400 hosts would otherwise open 160,000 connections. A host that returns with an old disk therefore does not wait for copies elsewhere; `cordon wait` does.
+The copy that replaces a lost one can be on any host, so a host asks the holders of all objects. At first only a start with a lost disk did so, because a power loss of 400 hosts opens up to 160,000 connections. That [lost the history](bugs/second-start-skips-history.md).
 
 The first design read every block before a host was ready. The reference host has about 24 GB of them, so a start reads 4 MiB of each chain and the index, and an audit reads the rest.
 

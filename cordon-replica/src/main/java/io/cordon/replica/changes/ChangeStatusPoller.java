@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.runtime.Storage;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeStatus;
 import io.cordon.replica.proto.TransferMessage;
@@ -23,7 +24,9 @@ import java.util.stream.Stream;
  */
 final class ChangeStatusPoller {
   private static final long REQUEST_INTERVAL_MS = 2_000;
-  private static final int MAX_REQUESTS_PER_CALL = 32;
+
+  /** A request can need a TLS handshake, and all hosts can start together. */
+  private static final int MAX_OPEN_REQUESTS = 32;
 
   /** A holder that has ignored this many requests is faulty, and about to be replaced. */
   private static final int MAX_UNANSWERED_REQUESTS = 4;
@@ -71,11 +74,13 @@ final class ChangeStatusPoller {
   }
 
   /**
-   * Returns the objects to wait for, and asks their holders. After a lost disk, those can be all
-   * objects, and the host completes its own copies in any case. Otherwise they are among those that
-   * the host is copying.
+   * Returns the objects to wait for, and asks their holders. Those can be all objects, because a
+   * disk can be old, or lost before an earlier start. After a lost disk, the host completes its own
+   * copies in any case. At its first start, it waits only for objects that it is copying.
    */
   BitSet findAwaitedObjects(Map<Integer, ReplicaStatus> localCopiesByObject, boolean isDiskLost) {
+    boolean mayHaveLostCopies =
+        isDiskLost || context.environment.getLogStorage().getOrigin() != Storage.Origin.FIRST_START;
     BitSet awaitedObjects = new BitSet();
     BitSet awaitedHosts = new BitSet();
     for (int object = 0; object < context.cluster.getObjectCount(); object++) {
@@ -85,7 +90,7 @@ final class ChangeStatusPoller {
           local.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING;
       if (isCopying && isDiskLost) {
         awaitedObjects.set(object);
-      } else if ((isCopying || isDiskLost) && !storedObjects.get(object)) {
+      } else if ((isCopying || mayHaveLostCopies) && !storedObjects.get(object)) {
         if (isStored(object, local)) {
           storedObjects.set(object);
         } else {
@@ -99,9 +104,15 @@ final class ChangeStatusPoller {
         .filter(host -> getPeer(host).nextRequestMs <= context.getNowMs())
         .boxed()
         .sorted(Comparator.comparingLong(host -> getPeer(host).nextRequestMs))
-        .limit(MAX_REQUESTS_PER_CALL)
+        .limit(MAX_OPEN_REQUESTS - countOpenRequests())
         .forEach(this::sendRequest);
     return awaitedObjects;
+  }
+
+  private long countOpenRequests() {
+    return peersByHost.values().stream()
+        .filter(peer -> peer.expectsReply && peer.nextRequestMs > context.getNowMs())
+        .count();
   }
 
   private boolean isStored(int object, ReplicaStatus local) {

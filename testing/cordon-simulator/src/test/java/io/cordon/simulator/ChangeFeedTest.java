@@ -236,6 +236,28 @@ class ChangeFeedTest {
   }
 
   @Test
+  void aSecondStartAfterEachDiskReplacementLosesNoBlock() {
+    runScript(
+        TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4),
+        () -> {
+          sendLoad(3_000);
+          for (SimulatedHost host : listHosts(Views.listHolders(getGroup()))) {
+            blockChangeReplies(30_000);
+            host.crash();
+            simulation.runForMs(8_000);
+            replaceDisk(host);
+            simulation.runForMs(1_000);
+            host.restart();
+            simulation.waitUntilServing("the second start", /* outage= */ false);
+            assertThat(listIncompleteCounts(listHosts(Views.listHolders(getGroup()))))
+                .filteredOn(count -> count > 0)
+                .hasSizeLessThan(2);
+          }
+          feed.readAllChanges(feed.createConsumer());
+        });
+  }
+
+  @Test
   void aHostThatGetsANewCopyStaysReadyWhileItCopiesTheHistory() {
     runScript(
         TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4),
