@@ -44,3 +44,11 @@ From the `*CostTest`s, with a print statement added.
 | The fixes of the change history and of holders | c961bd82 | A recorded history of 5,503 attempts on 7 domains, with its feed and no violation; an upgrade from 0.4.0; an import and a rise of f | 3: two gaps in the fixes, and one regression |
 | The fixes of restores, the log and the disk reserve | 51d44e37 | Backups, archives, indexes, cursors and receipts of the real 0.4.0; 1,065 requests through changes and stalls; nearly full disks | 2, of which one is a regression |
 | The fixes of jars and message bounds | 28c914b2, 51d44e37 | 37 JDK expressions before and after an upgrade from 0.4.0; two floods of 30 s that failed none of 1,331 requests | 5, of which one is a regression |
+
+## Earlier releases
+
+At a0144b6e, with their real builds: `bin/upgrade-trial` passed from 0.2.0, 0.3.0 and 0.4.0, with longest outages of 18.9, 18.2 and 20.1 s on four cores each, and `bin/restore-trial` passed from 0.1.0.
+
+## Not measured
+
+The 40-domain run and the counts precede the later fixes of the feed's time updates and of the history's readiness. Nothing ran on 400 hosts. There, three changes add connections after a restart of the whole cluster: each host asks every holder for its change history, polls other domains while it has no commit, and downloads the cluster state.
