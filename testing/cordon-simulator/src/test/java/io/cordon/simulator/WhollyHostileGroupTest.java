@@ -12,13 +12,16 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,9 +69,7 @@ class WhollyHostileGroupTest {
             host.getEnvironment().setStateCapacityBytes(1);
             host.getStateDisk().setFailsReads(true);
           }
-          simulation.runForMs(85_000);
-          assertThat(simulation.getClusterState().getGroup(0).getFormerMembersList())
-              .containsAll(learners);
+          assertResignedLearnersStayListed(simulation, learners, 85_000);
           correctHosts.forEach(host -> host.getStateDisk().setFailsReads(false));
           correctHosts.forEach(SimulatedHost::restart);
 
@@ -153,6 +154,30 @@ class WhollyHostileGroupTest {
               .as("failed requests of %d, from 15 s after the compromise", completions.size())
               .isZero();
         });
+  }
+
+  /** Only a checkpoint that settles above a learner's last height may end its listing. */
+  private static void assertResignedLearnersStayListed(
+      Simulation simulation, List<Member> learners, long durationMs) {
+    Map<Member, Long> removalHeights = new HashMap<>();
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+      simulation.runForMs(50);
+      Group group = simulation.getClusterState().getGroup(0);
+      long height = simulation.getClusterState().getHead(0).getHeight();
+      learners.stream()
+          .filter(learner -> !group.getCandidatesList().contains(learner))
+          .forEach(learner -> removalHeights.putIfAbsent(learner, height));
+      assertThat(group.getFormerMembersList())
+          .containsAll(
+              removalHeights.keySet().stream()
+                  .filter(learner -> group.getSettledHeight() <= removalHeights.get(learner))
+                  .toList());
+    }
+    assertThat(removalHeights).containsOnlyKeys(learners);
+    // A checkpoint needs f + 2 domains, and the members are f.
+    assertThat(simulation.getClusterState().getGroup(0).getFormerMembersList())
+        .filteredOn(learners::contains)
+        .hasSizeGreaterThanOrEqualTo(2);
   }
 
   private static void eraseMembersAndReadBack(Simulation simulation) {
