@@ -4,13 +4,13 @@
 
 **Cause.** `HeapSnapshot` restored the Java fields, but not the native memory that they refer to. After `end()`, it even restored the address of the freed stream.
 
-**Fix.** `NativeSnapshot` copies the bytes of each direct buffer. It resets each zlib stream when it records it, and after each call. If a call has freed a stream, the instance is dropped.
+**Fix.** `NativeSnapshot` copies the bytes of each direct buffer. It [restores each zlib stream](zlib-dictionary-reset.md) after each call. If a call has freed a stream, the instance is dropped.
 Heights of 0.4.0 replay without it.
 
 **Test.** `ServiceIsolationTest`: three cases of `eachRequestStartsFromTheInitialState`, a closed `Inflater`, and a `Deflater` under containment version 2.
 
-**Cost.** A copy of each direct buffer on the heap, which is written back after each call. Not timed. A dictionary or partial stream that an initializer left in zlib is lost, on every host alike.
+**Cost.** A copy of each direct buffer on the heap, which is written back after each call. Not timed.
 
 ## What remains
 
-By reading, and only before containment version 3, which refuses both: a level or strategy that a request applied to a `Deflater` in a field, and the memory of `java.lang.foreign`.
+By reading, and only before containment version 3, which refuses it: the memory of `java.lang.foreign`.

@@ -39,6 +39,8 @@ class ServiceHostIndependenceTest {
       logger     | LOGGER_NAME + " " + CALLER_NAME
       path       | java.nio.file.Path.of("a/../m\\u00fcller").toAbsolutePath().normalize().toUri()
       directory  | java.nio.file.Path.of("/usr").toUri()
+      console    | System.console() + " " + CONSOLE
+      streams    | System.out.charset() + " " + System.err.charset() + " " + System.getProperty("native.encoding")
       lambda     | ((Runnable) () -> {}).toString()
       nan        | ByteBuffer.allocate(12).putDouble(Math.rint(zero / zero)).putFloat(-((float) zero / 0)).flip().hashCode()
       nanSign    | Math.copySign(1, zero / zero) + " " + Math.copySign(1, -(zero / zero)) + " " + Float.floatToFloat16((float) zero / 0)
@@ -65,6 +67,7 @@ class ServiceHostIndependenceTest {
       static final String LOGGER_NAME = findClassName(2);
       static final String CALLER_NAME = findClassName(4);
       static String findClassName(int index) { var frames = Thread.currentThread().getStackTrace(); return index < frames.length ? frames[index].getClassName() : "absent"; }
+      static final Console CONSOLE = System.console();
       static int finalizedCount;
       static java.security.PrivateKey createKey() throws Exception {
         var p = java.math.BigInteger.TWO.pow(521).subtract(java.math.BigInteger.ONE);
@@ -149,6 +152,8 @@ class ServiceHostIndependenceTest {
       logger    | example.CounterService io.cordon.Runtime
       path      | file:///nonexistent/m%C3%BCller
       directory | file:///usr
+      console   | null null
+      streams   | UTF-8 UTF-8 UTF-8
       rotation  | 0
       zone      | -07:00 -25200000 [2026a]
       finalizer | 0

@@ -127,6 +127,65 @@ class ServiceIsolationTest {
     assertThat(readResult("a")).isPositive().isEqualTo(readResult("a"));
   }
 
+  /** The input is a reference to the dictionary's six bytes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INFLATER.setDictionary(\"xabcdefx\".getBytes(), 1, 6);",
+        "INFLATER.setDictionary(java.nio.ByteBuffer.allocateDirect(7).put(\"xabcdef\".getBytes()).position(1));",
+        "INFLATER.setDictionary(\"abc\".getBytes()); INFLATER.setDictionary(\"def\".getBytes());",
+        "INFLATER.setDictionary(\"uvw\".getBytes()); INFLATER.reset(); INFLATER.setDictionary(\"abcdef\".getBytes());",
+        "INFLATER.setInput(new byte[] {0, 6, 0, -7, -1, 97, 98, 99, 100, 101, 102}); INFLATER.inflate(new byte[8]);"
+      })
+  void anInflaterStartsEachRequestWithTheDictionaryOfItsInitializer(String initializer)
+      throws IOException {
+    buildJar(
+        """
+        byte[] output = new byte[8];
+        INFLATER.setInput(new byte[] {-125, -112, 0});
+        int length = INFLATER.inflate(output);
+        INFLATER.reset();
+        INFLATER.setDictionary(name);
+        return new String(output, 0, length).hashCode();
+        """,
+        """
+        static final java.util.zip.Inflater INFLATER = new java.util.zip.Inflater(true);
+        { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }
+        """
+            .formatted(initializer));
+    for (int version = 0; version <= ServiceJar.CONTAINMENT_VERSION; version++) {
+      loadService(version);
+
+      assertThat(List.of(readResult("uvwxyz"), readResult("a"), readResult("b")))
+          .containsOnly((long) "abcdef".hashCode());
+    }
+  }
+
+  @Test
+  void aDeflaterStartsEachRequestWithTheDictionaryAndLevelOfItsInitializer() throws IOException {
+    buildJar(
+        """
+        if (name.length == 1) DEFLATER.setLevel(0);
+        DEFLATER.setInput(name);
+        DEFLATER.finish();
+        while (!DEFLATER.finished()) DEFLATER.deflate(new byte[64]);
+        return DEFLATER.getBytesWritten();
+        """,
+        """
+        static final java.util.zip.Deflater DEFLATER = new java.util.zip.Deflater(9, true);
+        { DEFLATER.setDictionary("_abcdefghijklmnopqrstuvwxyz".getBytes()); }
+        """);
+    for (int version = 0; version <= 2; version++) {
+      loadService(version);
+      long compressedLength = readResult("abcdefghijklmnopqrstuvwxyz");
+      readResult("a");
+
+      assertThat(readResult("abcdefghijklmnopqrstuvwxyz"))
+          .isEqualTo(compressedLength)
+          .isLessThan(8);
+    }
+  }
+
   @Test
   void concurrentRequestsShareNoState() throws Exception {
     buildJar(

@@ -53,15 +53,21 @@ final class HeapSnapshot {
   private final List<FieldValue> fieldValues = new ArrayList<>();
   private final List<ArrayValue> arrayValues = new ArrayList<>();
   private final List<ThreadLocal<?>> threadLocals = new ArrayList<>();
-  private final NativeSnapshot nativeSnapshot = new NativeSnapshot();
+  private final NativeSnapshot nativeSnapshot;
   private long estimatedBytes;
 
   /**
    * @param classes the initialized classes of the jar
    * @param isShared is asked once about each object, and excludes those that other threads can use
    */
-  HeapSnapshot(Object service, List<Class<?>> classes, Predicate<Object> isShared, RuleSet ruleSet)
+  HeapSnapshot(
+      Object service,
+      List<Class<?>> classes,
+      Predicate<Object> isShared,
+      RuleSet ruleSet,
+      NativeSnapshot nativeSnapshot)
       throws ReflectiveOperationException {
+    this.nativeSnapshot = nativeSnapshot;
     Traversal traversal =
         new Traversal(service.getClass().getClassLoader(), isShared, ruleSet == RuleSet.CURRENT);
     traversal.addObject(service);
@@ -73,6 +79,7 @@ final class HeapSnapshot {
       }
     }
     traversal.recordObjects();
+    nativeSnapshot.finishRecording();
   }
 
   /** Estimates the heap that the objects and their saved values occupy. */

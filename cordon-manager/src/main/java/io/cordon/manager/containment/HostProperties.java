@@ -41,6 +41,9 @@ public final class HostProperties {
     for (String name : List.of("java.home", "java.io.tmpdir", "user.dir", "user.home")) {
       properties.setProperty(name, HostHooks.ABSENT_DIRECTORY);
     }
+    for (String prefix : List.of("native", "stderr", "stdin", "stdout", "sun.jnu")) {
+      properties.setProperty(prefix + ".encoding", "UTF-8");
+    }
     properties.setProperty("java.class.path", "");
     properties.setProperty("os.arch", "amd64");
     properties.setProperty("os.name", "Linux");

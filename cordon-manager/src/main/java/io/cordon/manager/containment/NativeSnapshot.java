@@ -1,50 +1,62 @@
 package io.cordon.manager.containment;
 
-import static java.lang.invoke.MethodType.methodType;
-
+import io.cordon.manager.jdkhooks.ZlibHooks;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.VarHandle;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The native memory that the objects of a {@link HeapSnapshot} own: the bytes of direct buffers,
- * and zlib's streams. The JDK cannot copy a stream, so each call starts with a reset one.
+ * and zlib's streams. It must be the listener of the instance's initializers and calls.
  */
-final class NativeSnapshot {
+final class NativeSnapshot implements ZlibHooks.Listener {
   private record BufferValue(ByteBuffer view, byte[] copy) {}
-
-  /** {@code addressField} is 0 after {@code end()}. */
-  private record ZlibStream(Object reference, VarHandle addressField, MethodHandle resetMethod) {
-    /** Returns false if the stream has been freed. */
-    boolean resetStream() {
-      long address = (long) addressField.get(reference);
-      if (address == 0) {
-        return false;
-      }
-      try {
-        resetMethod.invokeExact(address);
-      } catch (Throwable e) {
-        throw new InternalError("cannot reset the stream of " + reference.getClass(), e);
-      }
-      return true;
-    }
-  }
 
   private final List<BufferValue> bufferValues = new ArrayList<>();
   private final List<ZlibStream> streams = new ArrayList<>();
+  private final IdentityHashMap<Object, List<byte[]>> dictionariesByStream =
+      new IdentityHashMap<>();
+  private boolean isRecording = true;
+
+  @Override
+  public void handleChange(Object stream) {
+    for (ZlibStream recorded : streams) {
+      recorded.recordChange(stream);
+    }
+  }
+
+  @Override
+  public void handleDictionary(Object stream, @Nullable ByteBuffer dictionary) {
+    if (dictionary == null) {
+      dictionariesByStream.remove(stream);
+    } else if (isRecording) {
+      byte[] copy = new byte[dictionary.remaining()];
+      dictionary.get(dictionary.position(), copy);
+      dictionariesByStream.computeIfAbsent(stream, _ -> new ArrayList<>()).add(copy);
+    }
+  }
+
+  /** Follows the last call of {@link #recordObject}. */
+  void finishRecording() {
+    isRecording = false;
+    dictionariesByStream.clear();
+  }
 
   /** Returns the number of heap bytes that the copy of {@code object}'s native memory takes. */
   int recordObject(Object object) throws ReflectiveOperationException {
-    if (object instanceof Inflater) {
-      recordStream(object, Inflater.class);
-    } else if (object instanceof Deflater) {
-      recordStream(object, Deflater.class);
+    if (object instanceof Inflater || object instanceof Deflater) {
+      List<byte[]> dictionaries = dictionariesByStream.getOrDefault(object, List.of());
+      ZlibStream stream = new ZlibStream(object, dictionaries);
+      if (stream.restoreStream()) {
+        streams.add(stream);
+        return dictionaries.stream().mapToInt(dictionary -> dictionary.length).sum();
+      }
     } else if (object instanceof ByteBuffer buffer && ownsNativeMemory(buffer)) {
       ByteBuffer view = buffer.duplicate().clear();
       byte[] copy = new byte[view.capacity()];
@@ -55,24 +67,12 @@ final class NativeSnapshot {
     return 0;
   }
 
-  /** Returns false if a call has freed a recorded stream. */
+  /** Returns false if a call has freed a recorded stream, or changed a partial one. */
   boolean restoreMemory() {
     for (BufferValue saved : bufferValues) {
       saved.view().put(0, saved.copy());
     }
-    return streams.stream().allMatch(ZlibStream::resetStream);
-  }
-
-  private void recordStream(Object object, Class<?> owner) throws ReflectiveOperationException {
-    Class<?> referenceType = owner.getDeclaredField("zsRef").getType();
-    ZlibStream stream =
-        new ZlibStream(
-            JdkInternals.findVarHandle(owner, "zsRef", referenceType).get(object),
-            JdkInternals.findVarHandle(referenceType, "address", long.class),
-            JdkInternals.LOOKUP.findStatic(owner, "reset", methodType(void.class, long.class)));
-    if (stream.resetStream()) {
-      streams.add(stream);
-    }
+    return streams.stream().allMatch(ZlibStream::restoreStream);
   }
 
   /** A view refers to the buffer that owns its memory, or to a segment, which can be closed. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cordon.api.Service;
 import io.cordon.execution.RuleSet;
 import io.cordon.manager.jdkhooks.ServiceThread;
+import io.cordon.manager.jdkhooks.ZlibHooks;
 import java.lang.invoke.VarHandle;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class ServiceInstance {
 
   private final ClassFailures classFailures = new ClassFailures();
   private final JdkCaches caches = new JdkCaches();
+  private final NativeSnapshot nativeSnapshot = new NativeSnapshot();
   private final ClassLoader loader;
   private final int containmentVersion;
   private final RuleSet ruleSet;
@@ -71,7 +73,7 @@ final class ServiceInstance {
     }
     // The JDK and cordon-api take precedence over a jar's copies of their classes.
     classes.removeIf(type -> type.getClassLoader() != loader);
-    snapshot = new HeapSnapshot(service, classes, isShared, ruleSet);
+    snapshot = new HeapSnapshot(service, classes, isShared, ruleSet, nativeSnapshot);
     snapshot.clearThreadLocals();
     caches.clearEntries(loader);
   }
@@ -81,7 +83,7 @@ final class ServiceInstance {
     HeapSnapshot initialState = requireNonNull(snapshot);
     snapshot = null;
     try {
-      return ScopedValue.where(JdkCaches.CURRENT, caches).call(call);
+      return runObserved(call);
     } finally {
       initialState.clearThreadLocals();
       boolean isReusable = initialState.restoreValues();
@@ -127,9 +129,19 @@ final class ServiceInstance {
   private <T> T runInitializer(ScopedValue.CallableOp<T, ReflectiveOperationException> initializer)
       throws ReflectiveOperationException {
     try {
-      return ScopedValue.where(JdkCaches.CURRENT, caches).call(() -> meterCall(initializer));
+      return runObserved(() -> meterCall(initializer));
     } finally {
       setJvmDefaults();
+    }
+  }
+
+  /** Runs {@code call}, and records what it changes outside the jar's Java objects. */
+  private <T, X extends Throwable> T runObserved(ScopedValue.CallableOp<T, X> call) throws X {
+    ZlibHooks.setListener(nativeSnapshot);
+    try {
+      return ScopedValue.where(JdkCaches.CURRENT, caches).call(call);
+    } finally {
+      ZlibHooks.setListener(null);
     }
   }
 

@@ -14,6 +14,7 @@ public final class ServiceThread extends Thread {
 
   private final List<@Nullable Object> referents = new ArrayList<>();
   private long timeMs = DEFAULT_TIME_MS;
+  ZlibHooks.@Nullable Listener zlibListener;
 
   public ServiceThread(Runnable task, long stackBytes) {
     super(null, task, "cordon-service", stackBytes, /* inheritInheritableThreadLocals= */ false);

@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import io.cordon.manager.jdkhooks.ServiceThread;
+import io.cordon.manager.jdkhooks.ZlibHooks;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -16,8 +17,10 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes the classes that replace some of the JDK's in the service process. They remove what varies
@@ -32,7 +35,8 @@ final class JdkPatch {
   /** The arguments are the output directory and the {@link ProcessKind}. */
   public static void main(String[] arguments) throws IOException {
     JdkPatch patch = new JdkPatch();
-    for (Class<?> type : List.of(JdkHooks.class, HostHooks.class, ServiceThread.class)) {
+    for (Class<?> type :
+        List.of(JdkHooks.class, HostHooks.class, ServiceThread.class, ZlibHooks.class)) {
       patch.editor.addClass(type);
     }
     patch.removeNondeterminism();
@@ -41,6 +45,8 @@ final class JdkPatch {
     // Release 0.4.0 signed the rejections that the null field caused.
     if (kind != ProcessKind.RELEASE_0_4) {
       patch.bypassAccessField();
+      patch.observeZlibStreams("java/util/zip/Inflater");
+      patch.observeZlibStreams("java/util/zip/Deflater");
     }
     if (kind == ProcessKind.CURRENT) {
       new HostPatch(patch.editor).applyPatch();
@@ -106,6 +112,45 @@ final class JdkPatch {
               } else {
                 code.with(element);
               }
+            }));
+  }
+
+  private void observeZlibStreams(String name) throws IOException {
+    editor.patchClass(
+        name,
+        editor.insertAtStart(
+            "(in|de)flate[(]",
+            code ->
+                JdkEditor.callHook(
+                    code.aload(0), ZlibHooks.class, "reportChange", "(Ljava/lang/Object;)V")));
+    reportDictionary(name, "reset[(][)]", CodeBuilder::aconst_null);
+    reportDictionary(name, "setDictionary[(]Ljava/nio/ByteBuffer;", code -> code.aload(1));
+    reportDictionary(
+        name,
+        "setDictionary[(].BII",
+        code ->
+            JdkEditor.callHook(
+                code.aload(1).iload(2).iload(3),
+                ByteBuffer.class,
+                "wrap",
+                "([BII)Ljava/nio/ByteBuffer;"));
+  }
+
+  /** The hook follows the native method, so it misses a dictionary that zlib has refused. */
+  private void reportDictionary(
+      String name, String methodPattern, Consumer<CodeBuilder> loadDictionary) throws IOException {
+    editor.patchClass(
+        name,
+        editor.insertAfterCall(
+            methodPattern,
+            "reset|setDictionary(Buffer)?",
+            code -> {
+              loadDictionary.accept(code.aload(0));
+              JdkEditor.callHook(
+                  code,
+                  ZlibHooks.class,
+                  "reportDictionary",
+                  "(Ljava/lang/Object;Ljava/nio/ByteBuffer;)V");
             }));
   }
 

@@ -49,6 +49,8 @@ final class ProcessLauncher {
   private static final List<String> HOST_ISOLATION_OPTIONS =
       List.of(
           "-Dfile.encoding=UTF-8",
+          "-Dstderr.encoding=UTF-8",
+          "-Dstdout.encoding=UTF-8",
           "-Duser.country=US",
           "-Duser.language=en",
           "-Duser.timezone=UTC",
