@@ -68,7 +68,7 @@ With a fixed set of domains, of which at most f are ever compromised, exclusions
 
 - **Claim 1** holds for forks, as `verifyCommonPrefix` and `checkLatestEpoch` show. It does not protect P3 from earlier keys. Corroborators accept an order contradiction with any ended epoch's certificate unless f has risen,
   so the attacker of claim 4 gets a correct domain excluded in the true chain. `EvidenceVerifierTest.retiredKeysDoNotFrameACorrectHost` shows the acceptance, and the threat model now says so.
-  Corroborators could require current keys, if accusers renewed their certificates after each epoch change.
+  Corroborators could require current keys, if accusers renewed their certificates after each epoch change. [They now do](bugs/retired-keys-frame-domain.md).
 - **Claim 2** holds only for anchors that never expire. If they expired after a period, and a rise of f took effect only after that period, the party of run B would refuse. That is costly, but possible.
 
 Claims 3 and 4 agree with the code.

@@ -33,6 +33,19 @@ class CorroborationTest {
     assertThat(isActiveDomain(0)).isFalse();
   }
 
+  /** A correct domain can have verified the certificate while it knew only the earlier epoch. */
+  @Test
+  void aCorroborationOfACertificateWithARetiredAttesterDoesNotCount() {
+    String hostName = driver.clusterState.getRoster().getHost(11).getName();
+    applyChange(OperatorAction.newBuilder().setRemoveHost(hostName));
+
+    commitCertifiedCorroborations(/* attesterHosts= */ List.of(8, 9, 11, 12));
+    assertThat(isActiveDomain(0)).isTrue();
+
+    commitCertifiedCorroborations(/* attesterHosts= */ List.of(8, 10, 12));
+    assertThat(isActiveDomain(0)).isFalse();
+  }
+
   @Test
   void corroborationsDoNotCountAgainstALaterLowerThreshold() {
     commitCorroborations(List.of(5, 6), 0);
@@ -128,6 +141,14 @@ class CorroborationTest {
     for (int domain = 1; domain <= 3; domain++) {
       driver.addCorroborations(List.of(domain), /* accusedHost= */ 0);
       driver.getPayload(domain).getCorroborationsBuilder(0).setOrderView(view);
+    }
+    driver.runFor(1_000);
+  }
+
+  private void commitCertifiedCorroborations(List<Integer> attesterHosts) {
+    for (int domain = 1; domain <= 3; domain++) {
+      driver.addCorroborations(List.of(domain), /* accusedHost= */ 0);
+      driver.getPayload(domain).getCorroborationsBuilder(0).addAllAttesterHosts(attesterHosts);
     }
     driver.runFor(1_000);
   }

@@ -6,12 +6,15 @@ import io.cordon.evidence.proto.Offer;
 import io.cordon.evidence.proto.OfferReply;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.evidence.proto.RelayMessage;
+import io.cordon.protocol.Certificates;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.Group;
@@ -89,7 +92,11 @@ final class Accuser {
     if (roster.isActiveHost(host)
         && !context.isObsolete(claim.build())
         && !isAccusing(roster.getDomainOf(host))) {
-      addAccusation(claim, evidence);
+      if (evidence.hasOrderContradiction()) {
+        addContradiction(evidence);
+      } else {
+        addAccusation(claim, evidence);
+      }
     }
     if (evidence.hasWrongExecution()) {
       WrongRoot wrongRoot =
@@ -148,6 +155,36 @@ final class Accuser {
       // Only the own domain is trusted. Keeping the accusation would block a valid one.
       LOGGER.warn("Withdrew rejected evidence against host {}", reply.getClaim().getAccusedHost());
       removeAccusation(reply.getClaim());
+    }
+  }
+
+  /**
+   * Keeps f + 1 valid attestations of active hosts, because the log does not verify signatures.
+   * Without them the evidence is dropped, and its dispute continues with a later certificate.
+   */
+  private void addContradiction(Evidence evidence) {
+    Roster roster = context.getRoster();
+    CommitCertificate certificate = evidence.getOrderContradiction().getCertificate();
+    CommitCertificate.Builder active = certificate.toBuilder().clearAttestations();
+    certificate.getAttestationsList().stream()
+        .filter(attestation -> roster.isActiveHost(attestation.getHost()))
+        .forEach(active::addAttestations);
+    Evidence.Builder minimal = evidence.toBuilder();
+    try {
+      minimal
+          .getOrderContradictionBuilder()
+          .setCertificate(
+              Certificates.minimizeCertificate(
+                  context.host().cluster().createSanctionIdentity(),
+                  context.chain().get().getRoster(certificate.getStatement().getEpoch()),
+                  active.build()));
+    } catch (InvalidMessageException e) {
+      LOGGER.debug("Dropped an order contradiction: {}", e.getMessage());
+      return;
+    }
+    Corroboration.Builder claim = EvidenceVerifier.createClaim(minimal.build(), roster);
+    if (!context.isObsolete(claim.build())) {
+      addAccusation(claim, minimal.build());
     }
   }
 

@@ -3,10 +3,12 @@ package io.cordon.evidence;
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
+import io.cordon.protocol.Certificates;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.GlobalState;
@@ -45,16 +47,18 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
           && Views.mayPrecedeRollback(globalState, expected.getOrderView())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
-      if (evidence.hasOrderContradiction()
-          && chain.isForgeable(evidence.getOrderContradiction().getCertificate().getStatement())) {
-        // A correct accuser can have built it before f rose.
-        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
+      if (Certificates.lacksActiveAttesters(expected, chain.getRoster())) {
+        // A correct accuser can be in another epoch.
+        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
       }
       if (EvidenceVerifier.hasLegacyHeight(evidence.getWrongExecution())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
       }
       verifier.checkServiceLimits(evidence.getWrongExecution());
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
+      if (evidence.hasOrderContradiction()) {
+        checkAttestationCount(evidence.getOrderContradiction().getCertificate(), chain);
+      }
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder().clearEvidenceDigest().clearWrongRoot().build().equals(expected.build())
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {
@@ -70,6 +74,17 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       return createFailure(OfferStatus.OFFER_STATUS_REJECTED, true, meter);
     } catch (UndecidedException e) {
       return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
+    }
+  }
+
+  /** The claim lists every attester, and only f + 1 signatures have been verified. */
+  private static void checkAttestationCount(CommitCertificate certificate, EpochChain chain)
+      throws InvalidMessageException {
+    int expectedCount = chain.getRoster(certificate.getStatement().getEpoch()).getMaxFaulty() + 1;
+    if (certificate.getAttestationsCount() != expectedCount) {
+      throw new InvalidMessageException(
+          "the evidence has %d attestations, expected %d",
+          certificate.getAttestationsCount(), expectedCount);
     }
   }
 

@@ -151,6 +151,11 @@ public final class EvidenceVerifier {
       claim.setSecondHost(signers.getLast());
     }
     listOrderViews(evidence).stream().min(Long::compareUnsigned).ifPresent(claim::setOrderView);
+    evidence
+        .getOrderContradiction()
+        .getCertificate()
+        .getAttestationsList()
+        .forEach(attestation -> claim.addAttesterHosts(attestation.getHost()));
     return claim;
   }
 

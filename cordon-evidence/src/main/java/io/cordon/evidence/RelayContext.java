@@ -2,6 +2,7 @@ package io.cordon.evidence;
 
 import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.RelayMessage;
+import io.cordon.protocol.Certificates;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
@@ -37,6 +38,7 @@ record RelayContext(
   /** Returns whether the log would ignore every further corroboration of {@code claim}. */
   boolean isObsolete(Corroboration claim) {
     return Subject.isSettled(claim, getRoster())
+        || Certificates.lacksActiveAttesters(claim, getRoster())
         || (claim.hasOrderView()
             && Views.mayPrecedeRollback(clusterState.getGlobalState(), claim.getOrderView()));
   }

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.execution.ProofRecorder;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
@@ -62,9 +61,6 @@ class EvidenceVerifierTest {
 
   /** Domains 0 and 1 attest a forged head with keys that were removed in different epochs. */
   @Test
-  @ExpectedFailure(
-      reason = "Retired keys of more than f domains still certify a head of their epoch",
-      messagePattern = "status of a contradiction that retired keys certify")
   void retiredKeysDoNotFrameACorrectHost() {
     Evidence evidence =
         history.proveContradiction(HOST, history.getHeader(3).setOrderHash(OTHER_DIGEST), 2);

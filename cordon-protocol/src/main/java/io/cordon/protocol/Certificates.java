@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CommitCertificate;
+import io.cordon.protocol.proto.CorroborationOrBuilder;
 import java.util.BitSet;
 
 /** Verifies commit certificates. Of f + 1 attesting domains, one is correct and saw the commit. */
@@ -47,6 +48,20 @@ public final class Certificates {
         certificate.getStatement().getCommitIndex(),
         minimal.getAttestationsCount(),
         roster.getMaxFaulty() + 1);
+  }
+
+  /**
+   * Returns whether {@code claim} rests on a certificate that the attacker can have forged. The
+   * bound f holds for the keys of the current {@code roster}, and not for retired ones.
+   */
+  public static boolean lacksActiveAttesters(CorroborationOrBuilder claim, Roster roster) {
+    return claim.getAttesterHostsCount() > 0
+        && claim.getAttesterHostsList().stream()
+                .filter(roster::isActiveHost)
+                .map(roster::getDomainOf)
+                .distinct()
+                .count()
+            <= roster.getMaxFaulty();
   }
 
   /** Checks that {@code certificate} has f + 1 valid attestations and nothing else. */

@@ -107,6 +107,23 @@ class DisputeTest {
     assertAccused(0, 6, Evidence.KindCase.ORDER_CONTRADICTION);
   }
 
+  /** The relay ends the accusation if the new epoch retires an attester of its certificate. */
+  @Test
+  void aWrongOrderIsProvenAgainIfAnEpochEndsItsAccusation() {
+    harness.keepsAccusationsOpen = true;
+    harness.runLoad(0, 500);
+    sendHeader(6, harness.signHeader(6, getNextHeader().setOrderHash(WRONG_DIGEST).build()));
+    assertAccused(0, 6, Evidence.KindCase.ORDER_CONTRADICTION);
+    harness.cluster.runForMs(10_000);
+
+    harness.log.membership =
+        harness.testCluster.getRoster().getMembership().toBuilder().setEpoch(1).build();
+    harness.runLoad(0, 200);
+    harness.accusations.clear();
+
+    assertAccused(0, 6, Evidence.KindCase.ORDER_CONTRADICTION);
+  }
+
   @Test
   void receiptFromBeforeTheProcessStartedIsNotComparedWithTheOrder() throws Exception {
     long earlierProcessId = harness.queryProcessId(1);

@@ -70,6 +70,7 @@ public final class ReplicaHarness {
   long stateMemoryBytesAtStart = Long.MAX_VALUE;
   boolean serviceInstalledAtStart = true;
   final List<Accusation> accusations = new ArrayList<>();
+  boolean keepsAccusationsOpen;
 
   private final Map<Long, ManagerMessage> replies = new HashMap<>();
   private final Map<Long, SignedRequest> requests = new HashMap<>();
@@ -347,7 +348,7 @@ public final class ReplicaHarness {
 
     @Override
     public boolean isAccusing(int domain) {
-      return false;
+      return keepsAccusationsOpen && accusations.stream().anyMatch(open -> open.accuser() == host);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cordon.cluster.suspicion;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.Certificates;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
@@ -30,6 +31,7 @@ public final class Exclusions {
     if (!state.roster.isActiveHost(host)
         || (corroboration.hasSecondHost()
             && !state.roster.isActiveHost(corroboration.getSecondHost()))
+        || Certificates.lacksActiveAttesters(corroboration, state.roster)
         || corroboration.getEvidenceDigest().size() != Digests.DIGEST_BYTES) {
       return;
     }

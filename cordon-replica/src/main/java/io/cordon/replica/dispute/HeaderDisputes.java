@@ -53,9 +53,12 @@ public final class HeaderDisputes {
 
   private static final class Dispute {
     final SignedHeader header;
-    final long createdAtMs;
-    final long expiryActiveMs;
+    long nextAttemptMs;
+    long expiryActiveMs;
     int attemptCount;
+
+    /** This host is accusing the signer's domain. */
+    boolean isSuspended;
 
     /** No entry below this height marks the header. */
     long markerHeight;
@@ -63,7 +66,7 @@ public final class HeaderDisputes {
     Dispute(SignedHeader header, long nowMs, long activeMs, long markerHeight) {
       this.expiryActiveMs = activeMs + DISPUTE_LIFETIME_MS;
       this.header = header;
-      this.createdAtMs = nowMs;
+      this.nextAttemptMs = nowMs;
       this.markerHeight = markerHeight;
     }
   }
@@ -73,6 +76,7 @@ public final class HeaderDisputes {
   private final OrderLog order;
   private final ExecutionProver prover;
   private final Map<Key, Dispute> disputes = new LinkedHashMap<>();
+  private long handledEpoch;
 
   public HeaderDisputes(
       ReplicaContext context, ReplicaRole role, OrderLog order, ExecutionProver prover) {
@@ -106,14 +110,33 @@ public final class HeaderDisputes {
   }
 
   public void handleTick() {
-    disputes
-        .values()
-        .removeIf(
-            dispute ->
-                !context.canAccuse(dispute.header.getSignature().getHost())
-                    || context.clusterState.getActiveTimeMs() > dispute.expiryActiveMs
-                    || classifyHeader(dispute.header) == null);
+    long epoch = context.clusterState.getRoster().getEpoch();
+    if (epoch != handledEpoch) {
+      handledEpoch = epoch;
+      disputes.values().stream()
+          .filter(dispute -> dispute.isSuspended)
+          .forEach(
+              dispute ->
+                  dispute.expiryActiveMs =
+                      context.clusterState.getActiveTimeMs() + DISPUTE_LIFETIME_MS);
+    }
+    disputes.values().removeIf(this::isFinished);
     disputes.values().forEach(this::advanceDispute);
+  }
+
+  /**
+   * A dispute about the order outlasts its accusation. If an epoch retires an attester of the
+   * evidence's certificate, the accusation ends and the dispute resumes with a later certificate.
+   */
+  private boolean isFinished(Dispute dispute) {
+    int host = dispute.header.getSignature().getHost();
+    Kind kind = classifyHeader(dispute.header);
+    if (kind == null || !context.clusterState.getRoster().isActiveHost(host)) {
+      return true;
+    }
+    return context.canAccuse(host)
+        ? context.clusterState.getActiveTimeMs() > dispute.expiryActiveMs
+        : kind != Kind.WRONG_ORDER && kind != Kind.UNORDERED;
   }
 
   public boolean isIdle() {
@@ -173,10 +196,16 @@ public final class HeaderDisputes {
 
   private void advanceDispute(Dispute dispute) {
     SignedHeader disputed = dispute.header;
-    if (context.getNowMs() < dispute.createdAtMs + dispute.attemptCount * RETRY_INTERVAL_MS
+    dispute.isSuspended = !context.canAccuse(disputed.getSignature().getHost());
+    if (dispute.isSuspended) {
+      dispute.nextAttemptMs = context.getNowMs();
+      return;
+    }
+    if (context.getNowMs() < dispute.nextAttemptMs
         || !(classifyHeader(disputed) instanceof Kind kind)) {
       return;
     }
+    dispute.nextAttemptMs += RETRY_INTERVAL_MS;
     boolean retry = dispute.attemptCount++ > 0;
     long height = disputed.getHeader().getHeight();
     switch (kind) {
