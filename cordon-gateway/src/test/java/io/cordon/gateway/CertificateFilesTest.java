@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -53,6 +55,16 @@ class CertificateFilesTest extends GatewayFixture {
 
   @Test
   void theValidEntryOfAKeyStoreIsServedUnderAnyAlias() throws Exception {
+    assertRenewedEntryIsServed(Instant.now());
+  }
+
+  @Test
+  void anEntryThatExpiresAfterTheLoadIsReplaced() throws Exception {
+    assertRenewedEntryIsServed(
+        ((X509Certificate) expired.getCertificate("mykey")).getNotBefore().toInstant());
+  }
+
+  private void assertRenewedEntryIsServed(Instant loadTime) throws Exception {
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(renewed);
     SSLContext tls = SSLContext.getInstance("TLS");
@@ -68,8 +80,11 @@ class CertificateFilesTest extends GatewayFixture {
         both.store(output, password);
       }
       gateway.close();
+      AtomicReference<Instant> time = new AtomicReference<>(loadTime);
       startGateway(
-          new Access(callers, new ServerCertificate(file, passwordFile, callers), List.of()));
+          new Access(
+              callers, new ServerCertificate(file, passwordFile, callers, time::get), List.of()));
+      time.set(Instant.now());
 
       try (SSLSocket socket =
           (SSLSocket)
