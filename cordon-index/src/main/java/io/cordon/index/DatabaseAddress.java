@@ -70,6 +70,7 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
     properties.setProperty("logServerErrorDetail", "false");
     if (!readOnly) {
       properties.setProperty("socketTimeout", Integer.toString(STATEMENT_TIMEOUT_SECONDS));
+      properties.setProperty("socketFactory", WriteTimeoutSocketFactory.class.getName());
     }
     PostgresOptions.applyEnvironment(properties, environment);
     for (String key : List.of("user", "password")) {

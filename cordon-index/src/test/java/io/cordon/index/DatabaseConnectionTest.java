@@ -3,14 +3,18 @@ package io.cordon.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.fixtures.ExternalPrograms;
 import io.cordon.prescriptions.PrescriptionRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +101,26 @@ class DatabaseConnectionTest {
       database.runWithoutTimeout(() -> database.queryRows("SELECT 1 FROM pg_sleep(2.2)"));
       assertThatThrownBy(() -> database.queryRows("SELECT 1 FROM pg_sleep(60)"))
           .isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void aBatchThatFillsTheBuffersOfAPausedServerTimesOut() throws Exception {
+    Database database = Database.openForWriting(createDatabase() + "?socketTimeout=1");
+    database.executeUpdate("CREATE TABLE blobs (content bytea)");
+    String processId =
+        database.queryRows("SELECT pg_backend_pid() AS pid").getFirst().get("pid").toString();
+    List<Object[]> rows = Collections.nCopies(32, new Object[] {new byte[1 << 20]});
+    ExternalPrograms.runProcess(new ProcessBuilder("kill", "-STOP", processId));
+    try {
+      FutureTask<int[]> batch =
+          new FutureTask<>(() -> database.executeBatch("INSERT INTO blobs VALUES (?)", rows));
+      Thread.ofPlatform().daemon().start(batch);
+      assertThatThrownBy(() -> batch.get(30, TimeUnit.SECONDS))
+          .hasCauseInstanceOf(SQLException.class);
+    } finally {
+      ExternalPrograms.runProcess(new ProcessBuilder("kill", "-CONT", processId));
+      database.close();
     }
   }
 
