@@ -21,6 +21,17 @@ import org.jspecify.annotations.Nullable;
  * value is the same as an absent field.
  */
 public final class PrescriptionCodec implements ServiceCodec {
+  private final int revision;
+
+  public PrescriptionCodec() {
+    this(PrescriptionService.REVISION);
+  }
+
+  /** Encodes requests as the codec of {@code revision} did, which is at least 1. */
+  public PrescriptionCodec(int revision) {
+    this.revision = revision;
+  }
+
   @Override
   public String getServiceName() {
     return PrescriptionService.NAME;
@@ -40,22 +51,28 @@ public final class PrescriptionCodec implements ServiceCodec {
         .map(operation -> operation.name().toLowerCase(Locale.ROOT));
   }
 
-  private static @Nullable Operation findOperation(Map<String, ?> request) {
+  private @Nullable Operation findOperation(Map<String, ?> request) {
     Object operationName = request.get(Field.OP.getJsonName());
     for (Operation operation : Operation.values()) {
-      if (operationName instanceof String name && operation.name().equalsIgnoreCase(name)) {
+      if (operationName instanceof String name
+          && operation.name().equalsIgnoreCase(name)
+          && operation.getFirstRevision() <= revision) {
         return operation;
       }
     }
     return null;
   }
 
-  private static EncodedRequest encodeOperation(Operation operation, Map<String, ?> request) {
+  private EncodedRequest encodeOperation(Operation operation, Map<String, ?> request) {
     Object id = request.get(Field.PRESCRIPTION_ID.getJsonName());
     NavigableSet<String> unknownNames = new TreeSet<>(request.keySet());
     unknownNames.removeIf(name -> request.get(name) == null || name.equals(Field.OP.getJsonName()));
     List<@Nullable Object> values = new ArrayList<>();
     for (Field field : operation.getFields()) {
+      if (field.getFirstRevision() > revision) {
+        values.add(null);
+        continue;
+      }
       Object value = request.get(field.getJsonName());
       if (value instanceof Number number) {
         value = toExactLong(number);

@@ -7,6 +7,7 @@ import io.cordon.gateway.Json;
 import io.cordon.gateway.ReceiptJson;
 import io.cordon.gateway.RequestAnnotation;
 import io.cordon.gateway.VersionedCodec;
+import io.cordon.prescriptions.PrescriptionCodec;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
@@ -63,6 +64,7 @@ final class ReceiptDecoder {
         available.stream()
             .filter(
                 version -> builtInAtGenesis || !version.jarDigest().isEmpty() || isNamed(version))
+            .map(this::selectRevision)
             .toList();
     List<VersionedCodec> encoders =
         codecs.stream().filter(version -> reproducesPayload(version.codec())).toList();
@@ -76,6 +78,16 @@ final class ReceiptDecoder {
           "%s with %s", MISSING_JAR_REASON, describeVersion(annotation.get().jarDigest()));
     }
     return describeWithoutVersion(createReports(codecs));
+  }
+
+  /** Gateways of revision 1 encoded the operations and fields of later ones as unknown. */
+  private VersionedCodec selectRevision(VersionedCodec version) {
+    ServiceCodec earlier = new PrescriptionCodec(/* revision= */ 1);
+    return version.codec() instanceof PrescriptionCodec
+            && cluster.getGenesis().getService().getRevision() <= 1
+            && reproducesPayload(earlier)
+        ? new VersionedCodec(earlier, version.jarDigest())
+        : version;
   }
 
   /** A result is stated only if all versions, including that of the genesis file, agree on it. */

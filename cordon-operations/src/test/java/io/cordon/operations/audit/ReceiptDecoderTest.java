@@ -9,7 +9,6 @@ import io.cordon.api.EncodedRequest;
 import io.cordon.api.ServiceCodec;
 import io.cordon.client.Outcome;
 import io.cordon.client.VerifiedState;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.Json;
@@ -157,14 +156,23 @@ class ReceiptDecoderTest {
 
   /** The codec of 0.3.0 encoded reinstate like any other unknown operation. */
   @Test
-  @ExpectedFailure(
-      reason = "A response of 0.3.0 to a request that only later releases know does not verify",
-      messagePattern = "'request' is not the request that the receipt certifies")
   void aResponseOfRelease030ToReinstateVerifies() throws InvalidMessageException {
+    assertThat(describeInvalidOperation("reinstate").at("/result/status").asText())
+        .isEqualTo("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void anInvalidPayloadDoesNotPassForAnOperationThatEveryReleaseKnows() {
+    assertThatThrownBy(() -> describeInvalidOperation("cancel"))
+        .hasMessageContaining("is not the request");
+  }
+
+  private static ObjectNode describeInvalidOperation(String operation)
+      throws InvalidMessageException {
     TestCluster oldCluster = TestCluster.newBuilder().setServiceRevision(1).build();
     ScriptedAuthority oldAuthority = new ScriptedAuthority(oldCluster);
     ServiceCodec codec = ServiceCodec.loadCodec("prescriptions");
-    ObjectNode fields = Json.createObject().put("op", "reinstate").put("prescription_id", "RX-1");
+    ObjectNode fields = Json.createObject().put("op", operation).put("prescription_id", "RX-1");
     byte[] jsonDigest = Digests.createSha256().digest(Json.encodeLine(fields));
     byte[] payload =
         codec.encodeRequest(Map.of("op", "unknown", "prescription_id", "RX-1")).payload();
@@ -185,12 +193,9 @@ class ReceiptDecoderTest {
     ObjectNode response =
         Json.parseObject(Json.encodeTree(ReceiptJson.formatResponse(codec, fields, outcome, true)));
 
-    ObjectNode report =
-        new ReceiptDecoder(
-                oldCluster.getIdentity(), outcome.toRecord(), oldCluster.getRoster(), response)
-            .describeReceipt(List.of(new VersionedCodec(codec, ByteString.EMPTY)));
-
-    assertThat(report.at("/result/status").asText()).isEqualTo("INVALID_ARGUMENT");
+    return new ReceiptDecoder(
+            oldCluster.getIdentity(), outcome.toRecord(), oldCluster.getRoster(), response)
+        .describeReceipt(List.of(new VersionedCodec(codec, ByteString.EMPTY)));
   }
 
   private ObjectNode describeRecord(Outcome.Certified outcome, VersionedCodec... codecs)
