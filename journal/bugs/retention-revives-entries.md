@@ -14,4 +14,8 @@ change to a missing jar would stop them. Storing a horizon in every batch change
 **Tests.** `ExpiryHorizonTest.aLongerRetentionRevivesNothingBelowTheHorizonOfTheConfiguration` fails without the rule; `RetentionChangeTest` and
 `PreviousRetentionTest` cover the log and the command. The finders' three reproduction runs exit 0.
 
-**Cost.** It needs protocol version 3. `change prepare` needs the active jar for `set_service`; with `--force` and without that jar, the old behaviour remains.
+**Cost.** It needs protocol version 3. `change prepare` needs the active jar for `set_service`; without it, operators state the retention.
+
+## `--force` without the active jar
+
+**Found by** a model, reading 0.4.0: `--force` left the retention out, so the bug returned. `prepare` now refuses, unless `--previous-retention-ms` states it. Assuming 0 was rejected: it deletes every entry that the lost jar retained. `PreviousRetentionTest.aChangeWithoutTheActiveJarNeedsAStatedRetention` replaces the expected failure, which demanded a value that nothing could know. A forced change away from a lost jar needs one more option, and a wrong value is the signers' statement.

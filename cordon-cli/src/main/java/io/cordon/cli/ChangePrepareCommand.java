@@ -56,6 +56,13 @@ final class ChangePrepareCommand implements Callable<Integer> {
           "Remove hosts although they may have the last copies of these objects, and let these objects serve although f domains hold every copy.")
   List<Integer> allowedLossObjects = new ArrayList<>();
 
+  @Option(
+      names = "--previous-retention-ms",
+      paramLabel = "N",
+      description =
+          "For set_service, if the active jar is lost: its retention. Entries that expired earlier are deleted for good.")
+  @Nullable Long previousRetentionMs;
+
   @Mixin ForceOptions checks;
   @Mixin ServiceOptions services;
 
@@ -88,7 +95,8 @@ final class ChangePrepareCommand implements Callable<Integer> {
               preparer.prepareChange(
                   actionsFile,
                   keys,
-                  new ChangePreparer.Options(validHours, allowsStall, allowedLossObjects))));
+                  new ChangePreparer.Options(
+                      validHours, allowsStall, allowedLossObjects, previousRetentionMs))));
     }
   }
 }

@@ -21,7 +21,11 @@ public record ChangePreparer(
   private static final long TIMEOUT_MS = 60_000;
 
   /** The signed fields besides the actions. */
-  public record Options(int validHours, boolean allowsStall, List<Integer> allowedLossObjects) {}
+  public record Options(
+      int validHours,
+      boolean allowsStall,
+      List<Integer> allowedLossObjects,
+      @Nullable Long previousRetentionMs) {}
 
   /** Writes the new keys of {@code keys} only after the checks have passed. */
   public OperatorChange prepareChange(
@@ -42,7 +46,9 @@ public record ChangePreparer(
             .setAllowStall(options.allowsStall())
             .addAllAllowLossOfObjects(options.allowedLossObjects())
             .build();
-    change = PreviousRetention.addToChange(change, current.globalState(), catalog, checks.force());
+    change =
+        PreviousRetention.addToChange(
+            change, current.globalState(), catalog, options.previousRetentionMs());
     checks.checkChanges(client, history, ChangeParts.splitChange(change), progress);
     if (keys != null) {
       progress.accept("New keys in " + keys.getDirectory() + ": " + keys.writeNewKeys() + ".");

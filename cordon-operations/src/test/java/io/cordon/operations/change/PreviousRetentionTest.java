@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.crypto.Digests;
@@ -29,43 +28,36 @@ class PreviousRetentionTest {
 
   @Test
   void aVersionWithoutARetentionCountsAsARetentionOfZero() {
-    assertThat(prepareChange(false))
-        .isEqualTo(CHANGE.toBuilder().setPreviousRetentionMs(0).build());
+    assertThat(prepareChange(null)).isEqualTo(CHANGE.toBuilder().setPreviousRetentionMs(0).build());
   }
 
   @Test
   void theActiveRetentionIsAdded() {
     globalState.getServiceBuilder().setRevision(1);
-    assertThat(prepareChange(false).getPreviousRetentionMs())
+    assertThat(prepareChange(null).getPreviousRetentionMs())
         .isEqualTo(Duration.ofDays(365).toMillis());
-  }
-
-  @Test
-  void aMissingJarNeedsForce() {
-    globalState
-        .getServiceBuilder()
-        .setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
-    assertThatThrownBy(() -> prepareChange(false)).hasMessageContaining("--service-jar");
-    assertThat(prepareChange(true)).isEqualTo(CHANGE);
   }
 
   /** The log keeps the horizon of deleted entries only if the change states the retention. */
   @Test
-  @ExpectedFailure(
-      reason = "set_service with --force and without the active jar can revive deleted entries",
-      messagePattern = "the change has previous_retention_ms")
-  void aForcedChangeWithoutTheActiveJarKeepsDeletedEntriesDeleted() {
+  void aChangeWithoutTheActiveJarNeedsAStatedRetention() {
     globalState
         .getServiceBuilder()
         .setJarDigest(ByteString.copyFrom(new byte[Digests.DIGEST_BYTES]));
 
-    assertThat(prepareChange(true).hasPreviousRetentionMs())
-        .as("the change has previous_retention_ms")
-        .isTrue();
+    assertThatThrownBy(() -> prepareChange(null))
+        .hasMessageContainingAll("--service-jar", "--previous-retention-ms");
+    assertThatThrownBy(() -> prepareChange(-1L)).hasMessageContaining("at least 0");
+    assertThat(prepareChange(5L)).isEqualTo(CHANGE.toBuilder().setPreviousRetentionMs(5).build());
   }
 
-  private OperatorChange prepareChange(boolean force) {
+  @Test
+  void aStatedRetentionCannotOverrideAKnownOne() {
+    assertThatThrownBy(() -> prepareChange(5L)).hasMessageContaining("the active version has 0");
+  }
+
+  private OperatorChange prepareChange(Long statedMs) {
     return PreviousRetention.addToChange(
-        CHANGE, globalState.build(), new ServiceCatalog(null), force);
+        CHANGE, globalState.build(), new ServiceCatalog(null), statedMs);
   }
 }
