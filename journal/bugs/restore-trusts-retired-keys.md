@@ -18,5 +18,6 @@
 
 **Cost.** 0.2.0 cannot import the new exports.
 
-**Limits.** An export of version 1 is imported with a notice and without these checks. `--new-operators` accepts a key that was both added and
+**Limits.** An export of version 1 lists no keys. Until 0.5.0 it was imported with a notice; now a spec that names any key is refused, unless
+`--new-operators` confirms them (`RestoreInputsTest.anExportOfRelease020IsNotImportedWithARetiredKey`, which failed before). `--new-operators` accepts a key that was both added and
 replaced before protocol version 3.

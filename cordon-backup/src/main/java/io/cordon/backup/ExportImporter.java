@@ -124,6 +124,9 @@ final class ExportImporter implements LineImporter {
     } else if (!clusterSpec.hasExplicitService()) {
       throw new IllegalArgumentException(
           "format_version 1 does not record whether the cluster ran a jar, and the spec has no service; add 'service: {name: prescriptions}' for the built-in one, or 'service: {jar: FILE}', with the cluster's settings");
+    } else if (!hasNewOperators && clusterSpec.hasPublicKeys()) {
+      throw new IllegalArgumentException(
+          "format_version 1 lists no retired key, so the spec's host and operator keys cannot be checked; export the backup again, or confirm with --new-operators that none of them was rotated, removed or excluded");
     }
     String service = removeField(line, "service", String.class);
     if (!service.equals(codec.getServiceName())) {

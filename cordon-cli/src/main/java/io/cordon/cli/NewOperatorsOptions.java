@@ -7,6 +7,6 @@ final class NewOperatorsOptions {
   @Option(
       names = "--new-operators",
       description =
-          "Confirm that the spec's operator keys and threshold are newer than the backup's.")
+          "Confirm that the spec's operator keys and threshold are newer than the backup's. For an export of version 1, confirm that no key of the spec is retired.")
   boolean hasNewOperators;
 }

@@ -4,7 +4,6 @@ import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.backup.BackupDirectory;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ClusterFiles;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
@@ -96,7 +95,7 @@ class RestoreInputsTest {
     Genesis expected = GenesisFile.readGenesis(outputDirectory.resolve("genesis.json"));
     exportFile = GENESIS.resolveSibling("export-by-0.2.0.jsonl");
     outputDirectory = directory.resolve("second");
-    assertThat(runRestore("records", spec).assertExitCode(0).error())
+    assertThat(runRestore("records --new-operators", spec).assertExitCode(0).error())
         .contains("lists no retired key");
     assertThat(GenesisFile.readGenesis(outputDirectory.resolve("genesis.json")).getObjectsList())
         .isEqualTo(expected.getObjectsList());
@@ -117,7 +116,8 @@ class RestoreInputsTest {
     String withoutService = spec.replaceFirst("service:\n( .*\n)+", "");
     assertThat(runRestore("records", withoutService).assertExitCode(2).error())
         .contains("the spec has no service");
-    runRestore("records", withoutService + "service: {name: prescriptions}\n").assertExitCode(0);
+    runRestore("records --new-operators", withoutService + "service: {name: prescriptions}\n")
+        .assertExitCode(0);
   }
 
   @Test
@@ -136,9 +136,6 @@ class RestoreInputsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "An export of version 1 is imported with retired keys, without an option",
-      messagePattern = "exit code with a retired operator key.*but was: 0")
   void anExportOfRelease020IsNotImportedWithARetiredKey() throws IOException {
     exportFile = GENESIS.resolveSibling("export-by-0.2.0.jsonl");
     String outdated =

@@ -204,6 +204,12 @@ public final class ClusterSpec {
     return hasExplicitService;
   }
 
+  /** Returns whether a host or an operator brings a key, which is then not generated. */
+  public boolean hasPublicKeys() {
+    return !operatorPublicKeys.isEmpty()
+        || hosts.stream().anyMatch(host -> host.publicKey() != null);
+  }
+
   public int getObjectCount() {
     return objectCount;
   }
