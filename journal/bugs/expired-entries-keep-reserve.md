@@ -1,13 +1,21 @@
-# Hosts that are short of space keep refusing after their data has expired
+# Hosts that were short of space kept refusing after their data had expired
 
-**Open.** It is a regression of the disk reserve, in no release.
+**Found by** a model, on real processes, 2 of 2 runs at 51d44e37. It is a regression of the [disk reserve](page-garbage-fills-disk.md), in no release. Four hosts with 128 MiB stored 82 MB of expiring values until they refused.
+After the expiry, readers got 20 receipts in 25 s, and 2 after a restart. 0.4.0 answered all 1,385 reads, with full disks.
 
-**Found by** a model, on real processes, 2 of 2 runs at 51d44e37. Four hosts with 128 MiB stored 82 MB of expiring values until they refused. After the expiry, readers got 20 receipts in 25 s, and 2 after a restart. 0.4.0 answered all 1,385 reads, with full disks.
+**Cause.** Only batches purge, 16 KiB each, and a host below its reserve admitted at most one request in 5 s, and none without an old version.
 
-**Cause.** Only batches purge, 16 KiB each, and a host below its reserve admits at most one request in 5 s.
+**Fix.** Such a host also admits a request in 5 s if a batch can purge, and further ones, one at a time, while the state is smaller than at that request. Its batches carry `extra_purge_units`.
+On a low disk, a state that has shrunk by 1 MiB becomes a version. Whether a service's entries have expired follows the retention of the last batch, so retained entries admit nothing.
 
-**Considered, not built.** The exemption that stored results have, one request at a time while something can be purged, is unsafe here: a request can write more than its batch purges. Admitting while the state shrinks needs a first request and a limit on its growth. Empty batches with the full purge budget would need a new rule of execution.
+| attempt, in `DiskSpaceTest` | result |
+|---|---|
+| 2 MiB for each batch | It purged 48 MB in 3 s, but freed nothing in a minute. Pages move when their neighbours go, and no further version was written. |
+| A sixteenth of the space for versions | Reads recovered in 51 s. With requests that write 192 KB, the state did not shrink in 3 minutes. |
+| **That, three times the written bytes, and one request a second for checkpoints** | Reads recovered in 30 s, and those writes in about 52 s. |
 
-**Why the reserve stays.** Without it, page garbage stalled the whole log for good. Now one host's objects are refused until space is added, and other hosts' requests still purge.
+**Tests.** In `DiskSpaceTest`, `aHostWhoseReserveIsTakenByExpiredEntriesServesAgain` and `requestsThatWriteLargeValuesFreeTheSpaceOfExpiredEntriesToo` failed without the fix.
+`aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests` checks that the exemption ends.
 
-**Test.** `DiskSpaceTest.aHostWhoseReserveIsTakenByExpiredEntriesServesAgain` is the expected failure. With its requests sent to a host that has space, it passes.
+**Cost.** A field of `Batch`, which earlier releases discarded before they hashed a batch, so their heights replay as they ran. Hosts with space do not set it.
+A hostile proposer can make a batch purge 2 MiB, which counts as its execution units. Without any requests, nothing is purged.

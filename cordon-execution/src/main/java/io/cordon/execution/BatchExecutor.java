@@ -79,7 +79,10 @@ public final class BatchExecutor {
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
     }
     EncodedBlock changeBlock = run.finishRecording();
-    ObjectState newState = callsService ? run.state.commitWrites() : state;
+    ObjectState newState =
+        callsService
+            ? run.state.commitWrites(Integer.toUnsignedLong(batch.getExtraPurgeUnits()))
+            : state;
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
         ResultHeader.newBuilder()
@@ -98,7 +101,8 @@ public final class BatchExecutor {
         List.copyOf(results),
         resultsTree,
         header,
-        run.usedUnits,
+        run.usedUnits + run.state.getUsedExtraPurgeUnits(),
+        run.state.getHorizonMs(),
         run.newRequestBytes,
         List.copyOf(run.repeats),
         List.copyOf(run.retainedResults),

@@ -18,10 +18,14 @@ final class BatchState {
   /** About one page for each write, so that purging keeps pace with writing. */
   private static final int PURGE_UNITS_PER_WRITE = 5 << 10;
 
+  /** A batch with extra purge units shrinks the state, however much its requests write. */
+  private static final int EXTRA_PURGE_UNITS_PER_BYTE = 3;
+
   private final ObjectState startState;
   private final long logTimeMs;
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private long horizonMs;
+  private long usedExtraPurgeUnits;
   private boolean chargesProofs = true;
 
   BatchState(ObjectState startState, long logTimeMs) {
@@ -79,12 +83,29 @@ final class BatchState {
   }
 
   ObjectState commitWrites() {
-    long purgeUnits = MIN_PURGE_UNITS + (long) PURGE_UNITS_PER_WRITE * writes.size();
-    return startState.applyWrites(
-        writes,
-        logTimeMs,
-        horizonMs,
-        PURGE_DELAY_MS,
-        Math.min(purgeUnits, ExecutionLimits.MAX_PURGE_UNITS));
+    return commitWrites(/* extraPurgeUnits= */ 0);
+  }
+
+  ObjectState commitWrites(long extraPurgeUnits) {
+    long baseUnits = MIN_PURGE_UNITS + (long) PURGE_UNITS_PER_WRITE * writes.size();
+    long addedUnits =
+        extraPurgeUnits == 0
+            ? 0
+            : extraPurgeUnits + EXTRA_PURGE_UNITS_PER_BYTE * countWrittenBytes();
+    long purgeUnits = Math.min(baseUnits + addedUnits, ExecutionLimits.MAX_PURGE_UNITS);
+    TrieUpdate update =
+        new TrieUpdate(startState.reader, writes, logTimeMs, horizonMs, PURGE_DELAY_MS, purgeUnits);
+    ObjectState state = new ObjectState(update.updateRoot(startState.rootNode), startState.reader);
+    usedExtraPurgeUnits =
+        Math.clamp(purgeUnits - update.getRemainingPurgeUnits() - baseUnits, 0, addedUnits);
+    return state;
+  }
+
+  long getUsedExtraPurgeUnits() {
+    return usedExtraPurgeUnits;
+  }
+
+  private long countWrittenBytes() {
+    return writes.values().stream().mapToLong(entry -> entry.value().length).sum();
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
+ * @param horizonMs the {@link ExpiryHorizon} of the batch
  * @param newRequestBytes the size of the signed requests that called the service
  * @param repeats the unexpired requests whose id has also been signed with another expiry
  * @param retainedResults the results that requests with a retention have stored or extended
@@ -28,6 +29,7 @@ public record ExecutedBatch(
     MerkleTree resultsTree,
     ResultHeader header,
     long usedUnits,
+    long horizonMs,
     int newRequestBytes,
     List<Request> repeats,
     List<RetainedResult> retainedResults,
@@ -45,6 +47,7 @@ public record ExecutedBatch(
         resultsTree,
         header,
         usedUnits,
+        horizonMs,
         newRequestBytes,
         repeats,
         retainedResults,

@@ -139,6 +139,13 @@ public final class ObjectState {
     return reader.findEntry(rootNode, key).entry().isVisible(logTimeMs);
   }
 
+  /** Returns whether a batch with {@code horizonMs} would find a service's entry to purge. */
+  public boolean hasPurgeableEntry(long horizonMs) {
+    return rootNode instanceof Branch root
+        && root.left instanceof TrieNode entries
+        && entries.minExpiryMs < horizonMs - BatchState.PURGE_DELAY_MS;
+  }
+
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */
   public boolean hasPurgeableResult(long logTimeMs) {
     return rootNode instanceof Branch root

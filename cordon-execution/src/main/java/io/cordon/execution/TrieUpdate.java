@@ -48,6 +48,11 @@ final class TrieUpdate {
     return updateNode(root, KeyHash.ZERO, 0, 0, keys.length, logTimeMs);
   }
 
+  /** Is negative if the last page exceeded the budget. */
+  long getRemainingPurgeUnits() {
+    return purgeUnits;
+  }
+
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
   private TrieNode updateNode(
       TrieNode node, KeyHash path, int depth, int start, int end, long expiredUntilMs) {

@@ -44,7 +44,7 @@ final class MemoryPolicy {
       if (deletesVersions) {
         versions.deleteUnusedVersions(copy.checkpoints.getStateHeights());
       }
-      versions.writeDueVersion(isForced);
+      versions.writeDueVersion(isForced || (versions.hasShrunk() && disk.isLow()));
     }
     hasExcessUnwrittenPages = unwrittenBytes > limitBytes;
     limitStateVersions(copies, limitBytes);

@@ -216,7 +216,8 @@ final class ReplicaSet {
     long capacityBytes = context.environment.getStateCapacityBytes();
     if (DiskSpacePolicy.selectStaleCopy(listCopies(), disk) instanceof Replica stale) {
       deleteCopy(stale, "it is retired, and the disk is low");
-    } else if (DiskSpacePolicy.selectUnwritableCopy(listCopies(), disk, capacityBytes)
+    } else if (DiskSpacePolicy.selectUnwritableCopy(
+            listCopies(), disk, capacityBytes, context.clusterState.getCommitIndex())
         instanceof Replica unwritable) {
       replaceCopy(unwritable, "its changed pages do not fit beside its snapshot");
     }

@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
@@ -145,9 +146,7 @@ final class RequestIntake {
           "the object's stored results exceed their share of the host's disk space");
     }
     String diskShortage = replicas.getDiskPressure().findShortage();
-    if (replica != null
-        && !diskShortage.isEmpty()
-        && !replicas.getDiskPressure().admitsRequest(call.getObject(), replica.store.versions)) {
+    if (replica != null && !diskShortage.isEmpty() && !admitsDespiteShortage(replica)) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, diskShortage);
     }
     if (replica != null && replicas.lacksVersionMemory(replica)) {
@@ -156,6 +155,18 @@ final class RequestIntake {
           "the object's uncertified state versions exceed the host's memory");
     }
     return replica == null ? Proposer.NOT_MEMBER : replica.proposer.findRejection();
+  }
+
+  private boolean admitsDespiteShortage(Replica replica) {
+    return replica.execution.findState() instanceof ObjectState state
+        && replicas
+            .getDiskPressure()
+            .admitsRequest(
+                replica.role.getObject(),
+                replica.store.versions,
+                state,
+                context.clusterState.getLogTimeMs(),
+                /* isIdle= */ replica.proposer.getUnansweredCount() == 0);
   }
 
   private @Nullable Rejection chargeClient(ClientCall call, Client client) {
@@ -211,7 +222,11 @@ final class RequestIntake {
     if (rejection != null) {
       refuseCall(call, rejection);
     } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
-      replicas.getDiskPressure().recordAdmission(call.getObject());
+      if (!replicas.getDiskPressure().findShortage().isEmpty()) {
+        replicas.getDiskPressure().recordAdmission(call.getObject(), replica.getStateBytes());
+        call.extraPurgeUnits =
+            replicas.getDiskPressure().getExtraPurgeUnits(replica.store.versions);
+      }
       replica.proposer.enqueueCall(call);
     }
   }

@@ -2,8 +2,8 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedStateDisk;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.RefusalReason;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,20 +60,8 @@ class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Only batches purge, and a host that is short of space admits too few requests",
-      messagePattern = "shortage after the expiry")
   void aHostWhoseReserveIsTakenByExpiredEntriesServesAgain() {
-    getDisk().setCapacityBytes(5 * STATE_BYTES);
-    writeValues(CounterService.EXPIRING_FILL_PREFIX);
-    harness.runLoad(0, 10_000);
-    harness.cluster.runForMs(CounterService.FILL_LIFETIME_MS);
-    // The host frees its garbage first.
-    for (int round = 0; round < 4; round++) {
-      getDisk().setCapacityBytes(getDisk().countBytes() + (26 << 20));
-      harness.cluster.runForMs(10_000);
-    }
-    assertThat(harness.getReplicas(HOST).findDiskShortage()).isNotEmpty();
+    fillReserveWithExpiredEntries();
 
     for (int step = 0; step < 1_200; step++) {
       harness.sendIncrement(HOST);
@@ -82,6 +70,51 @@ class DiskSpaceTest {
     assertThat(harness.getReplicas(HOST).findDiskShortage())
         .as("shortage after the expiry")
         .isEmpty();
+  }
+
+  @Test
+  void requestsThatWriteLargeValuesFreeTheSpaceOfExpiredEntriesToo() {
+    fillReserveWithExpiredEntries();
+
+    for (int step = 0; step < 2_400 && isShort(); step++) {
+      String payload = CounterService.FILL_PREFIX + "new " + step;
+      harness.sendRequest(HOST, harness.createRequest(0, 0, payload));
+      harness.cluster.runForMs(50);
+    }
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isEmpty();
+  }
+
+  @Test
+  void aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests() {
+    for (int step = 0; step < 600; step++) {
+      getDisk().setCapacityBytes(getDisk().countBytes() + (16 << 20));
+      harness.sendIncrement(HOST);
+      harness.cluster.runForMs(100);
+    }
+    long count = harness.incrementCounter(0);
+
+    for (int step = 0; step < 200; step++) {
+      harness.sendIncrement(HOST);
+      harness.cluster.runForMs(100);
+    }
+    assertThat(harness.incrementCounter(0)).isEqualTo(count + 1);
+  }
+
+  @Test
+  void membersWhoseChangesAllDoNotFitKeepTheirQuorum() {
+    List<SimulatedStateDisk> disks =
+        IntStream.range(0, 5).mapToObj(host -> harness.getHost(host).getStateDisk()).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(STATE_BYTES * 18 / 10));
+    harness.cluster.runForMs(5_000);
+    disks.forEach(disk -> disk.setFull(true));
+    replaceAllValues();
+    harness.runLoad(0, 2_000);
+    disks.forEach(disk -> disk.setFull(false));
+
+    harness.cluster.runForMs(75_000);
+
+    assertThat(harness.group.getView().getMembersCount())
+        .isEqualTo(Views.getQuorum(harness.group.getView()));
   }
 
   @Test
@@ -108,6 +141,23 @@ class DiskSpaceTest {
     harness.waitUntil(() -> harness.log.resignedIds.contains(replicaId), 65_000);
     harness.runLoad(0, 3_000);
     assertRejoins();
+  }
+
+  private boolean isShort() {
+    return !harness.getReplicas(HOST).findDiskShortage().isEmpty();
+  }
+
+  private void fillReserveWithExpiredEntries() {
+    getDisk().setCapacityBytes(5 * STATE_BYTES);
+    writeValues(CounterService.EXPIRING_FILL_PREFIX);
+    harness.runLoad(0, 10_000);
+    harness.cluster.runForMs(CounterService.FILL_LIFETIME_MS);
+    // The host frees its garbage first.
+    for (int round = 0; round < 4; round++) {
+      getDisk().setCapacityBytes(getDisk().countBytes() + (26 << 20));
+      harness.cluster.runForMs(10_000);
+    }
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isNotEmpty();
   }
 
   private void assertRejoins() {

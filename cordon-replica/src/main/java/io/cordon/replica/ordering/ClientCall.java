@@ -36,6 +36,9 @@ public final class ClientCall {
   /** The digest of the configuration under which the request was found authentic. */
   public @Nullable ByteString authenticConfigDigest;
 
+  /** What the request's batch may purge in addition, because the host is short of disk space. */
+  public int extraPurgeUnits;
+
   /** The request has left this host in a batch, so it may execute and cannot be refused. */
   boolean forwarded;
 

@@ -351,6 +351,7 @@ public final class Proposer {
     boolean authentic = true;
     for (ClientCall call : batchCalls) {
       builder.addRequests(call.request);
+      builder.setExtraPurgeUnits(Math.max(builder.getExtraPurgeUnits(), call.extraPurgeUnits));
       call.forwarded = true;
       authentic &= configDigest.equals(call.authenticConfigDigest);
     }

@@ -1,10 +1,12 @@
 package io.cordon.replica.store;
 
+import io.cordon.execution.ObjectState;
 import io.cordon.pages.DiskBudget;
 import io.cordon.pages.DiskSpaceException;
 import io.cordon.protocol.runtime.Environment;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop's view of the {@link DiskBudget}. A refused write frees its space again, so the
@@ -15,9 +17,18 @@ public final class DiskPressure {
   private static final long REFUSAL_LIFETIME_MS = 15_000;
   private static final long ADMISSION_INTERVAL_MS = 5_000;
 
+  /** A purge that has used its space waits for checkpoints, each of which needs a request. */
+  private static final long CHECKPOINT_REQUEST_INTERVAL_MS = 1_000;
+
+  /** Other hosts of the group can purge at the same time. */
+  private static final int CONCURRENT_PURGE_COUNT = 4;
+
+  /** {@code startBytes} is the size of the state at the interval's first admission. */
+  private record AdmissionInterval(long endMs, long startBytes, long lastAdmissionMs) {}
+
   private final Environment environment;
   private final DiskBudget budget;
-  private final Map<Integer, Long> nextAdmissionsMsByObject = new HashMap<>();
+  private final Map<Integer, AdmissionInterval> intervalsByObject = new HashMap<>();
   private long versionRefusalEndMs = Long.MIN_VALUE;
   private long refusalEndMs = Long.MIN_VALUE;
 
@@ -47,20 +58,51 @@ public final class DiskPressure {
   }
 
   /**
-   * Returns whether a host that is short admits a request for {@code object} anyway. Only requests
-   * cause checkpoints, and without those an old version would keep its space for ever.
+   * Returns whether a host that is short admits a request for {@code object} anyway, because only
+   * requests cause checkpoints and purge. It admits one in each interval, and further ones while
+   * they shrink the state.
+   *
+   * @param isIdle whether the copy has answered all requests that it has admitted
    */
-  public boolean admitsRequest(int object, StateVersions versions) {
-    return versions.hasSeveralVersions()
-        && environment.getMonotonicTimeMs()
-            >= nextAdmissionsMsByObject.getOrDefault(object, Long.MIN_VALUE);
+  public boolean admitsRequest(
+      int object, StateVersions versions, ObjectState state, long logTimeMs, boolean isIdle) {
+    boolean hasExpiredData = versions.hasExpiredData(state, logTimeMs);
+    if (!(findInterval(object) instanceof AdmissionInterval interval)) {
+      return hasExpiredData || versions.hasReclaimableVersion();
+    }
+    long elapsedMs = environment.getMonotonicTimeMs() - interval.lastAdmissionMs();
+    return hasExpiredData
+        && isIdle
+        && state.getByteCount() < interval.startBytes()
+        && (hasSpaceToPurge(versions) || elapsedMs >= CHECKPOINT_REQUEST_INTERVAL_MS);
   }
 
-  public void recordAdmission(int object) {
-    if (!findShortage().isEmpty()) {
-      nextAdmissionsMsByObject.put(
-          object, environment.getMonotonicTimeMs() + ADMISSION_INTERVAL_MS);
-    }
+  /** Returns the field of the batch of a request that a host admits while it is short. */
+  public int getExtraPurgeUnits(StateVersions versions) {
+    long units = hasSpaceToPurge(versions) ? getMaxUnwrittenBytes() / CONCURRENT_PURGE_COUNT : 0;
+    return Math.clamp(units, 1, Integer.MAX_VALUE);
+  }
+
+  /** A purge rewrites pages, and frees none until the old versions are deleted. */
+  private boolean hasSpaceToPurge(StateVersions versions) {
+    return versions.getUnwrittenBytes() < getMaxUnwrittenBytes();
+  }
+
+  /** Follows each admission of a host that is short. */
+  public void recordAdmission(int object, long stateBytes) {
+    long nowMs = environment.getMonotonicTimeMs();
+    intervalsByObject.put(
+        object,
+        findInterval(object) instanceof AdmissionInterval interval
+            ? new AdmissionInterval(interval.endMs(), interval.startBytes(), nowMs)
+            : new AdmissionInterval(nowMs + ADMISSION_INTERVAL_MS, stateBytes, nowMs));
+  }
+
+  private @Nullable AdmissionInterval findInterval(int object) {
+    AdmissionInterval interval = intervalsByObject.get(object);
+    return interval != null && environment.getMonotonicTimeMs() < interval.endMs()
+        ? interval
+        : null;
   }
 
   /** Returns the size of the changed pages above which a later version might not fit. */

@@ -37,6 +37,9 @@ public final class StateVersions {
    */
   private static final long MIN_WRITE_INTERVAL_MS = 4_000;
 
+  /** Fewer bytes do not justify a version or a request on a disk that is short of space. */
+  private static final long MIN_RECLAIMABLE_BYTES = 1 << 20;
+
   private static final long WRITE_RETRY_DELAY_MS = 500;
 
   /** Lets a worker finish with a state that the copy has just dropped. */
@@ -58,6 +61,11 @@ public final class StateVersions {
   private long writtenLogBytes;
   private long writtenUnits;
   private long stateBytes;
+  private long writtenStateBytes;
+
+  /** The retention of the last batch, or 0 before the first. */
+  private long retentionMs;
+
   private long nextWriteMs = Long.MIN_VALUE;
   private long firstFailureMs = Long.MAX_VALUE;
   private boolean writing;
@@ -69,12 +77,15 @@ public final class StateVersions {
 
   public void addBaseState(long height, ObjectState state) {
     versionsByHeight.put(height, new Version(state.getRoot(), /* header= */ null));
+    stateBytes = state.getByteCount();
+    writtenStateBytes = stateBytes;
   }
 
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed, int batchBytes) {
     logBytes += HEIGHT_OVERHEAD_BYTES + batchBytes;
     units += executed.usedUnits();
     stateBytes = executed.state().getByteCount();
+    retentionMs = entry.getLogTimeMs() - executed.horizonMs();
     if (entry.getCheckpoint()) {
       newestUnwritten = new Candidate(executed.header(), executed.state(), logBytes, units);
     }
@@ -90,9 +101,21 @@ public final class StateVersions {
     return newestUnwritten != null;
   }
 
-  /** Returns whether further checkpoints can make a version obsolete. */
-  public boolean hasSeveralVersions() {
-    return versionsByHeight.size() > 1;
+  /** Returns whether further checkpoints can free disk space. */
+  boolean hasReclaimableVersion() {
+    return versionsByHeight.size() > 1 || hasShrunk();
+  }
+
+  /** Returns whether the newest state is much smaller than the newest version. */
+  public boolean hasShrunk() {
+    return writtenStateBytes - stateBytes >= MIN_RECLAIMABLE_BYTES;
+  }
+
+  /** Returns whether a batch can purge more of {@code state} than the results of a few requests. */
+  boolean hasExpiredData(ObjectState state, long logTimeMs) {
+    return state.hasPurgeableEntry(logTimeMs - retentionMs)
+        || (state.getStoredResultBytes() >= MIN_RECLAIMABLE_BYTES
+            && state.hasPurgeableResult(logTimeMs));
   }
 
   /** Returns for how long every write of a version has failed, or 0. */
@@ -191,6 +214,7 @@ public final class StateVersions {
     firstFailureMs = Long.MAX_VALUE;
     writtenLogBytes = candidate.logBytes;
     writtenUnits = candidate.units;
+    writtenStateBytes = candidate.state.getByteCount();
     versionsByHeight.put(
         candidate.header.getHeight(), new Version(candidate.state.getRoot(), candidate.header));
     if (candidate.equals(newestUnwritten)) {
