@@ -60,9 +60,6 @@ public final class CordonClient implements AutoCloseable {
   private static final long KEY_LOOKUP_TIMEOUT_MS = 10_000;
   private static final int RANDOM_ID_PREFIX_BYTES = 12;
 
-  /** The share of max_request_lifetime_ms that a deadline uses; the rest absorbs clock errors. */
-  private static final double USABLE_LIFETIME_SHARE = 0.8;
-
   private final ClusterIdentity cluster;
   private final List<ExecutorService> workers = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
@@ -298,8 +295,7 @@ public final class CordonClient implements AutoCloseable {
           pendingPermits.release();
           future.complete(outcome);
         };
-    long maxTimeoutMs =
-        (long) (cluster.getParameters().getMaxRequestLifetimeMs() * USABLE_LIFETIME_SHARE);
+    long maxTimeoutMs = LogTimeEstimator.getMaxTimeoutMs(cluster.getParameters());
     long timeoutMs = Math.min(options.timeoutMs(), maxTimeoutMs);
     long expiryNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     long sequence = requestCount.getAndIncrement();

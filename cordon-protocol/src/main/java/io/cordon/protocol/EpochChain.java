@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.EpochDelta;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.Parameters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -136,6 +137,10 @@ public final class EpochChain {
         .filter(client -> client.getId() == clientId)
         .map(Client::getName)
         .findFirst();
+  }
+
+  public Parameters getParameters() {
+    return cluster.getParameters();
   }
 
   /** Returns the membership of the last epoch. */

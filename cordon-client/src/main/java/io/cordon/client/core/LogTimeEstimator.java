@@ -2,6 +2,7 @@ package io.cordon.client.core;
 
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Parameters;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,9 @@ import java.util.function.LongSupplier;
 public final class LogTimeEstimator {
   /** Exceeds the few rounds by which committed log time trails a correct wall clock. */
   public static final long TOLERANCE_MS = 1_000;
+
+  /** The share of max_request_lifetime_ms that a deadline uses; the rest absorbs clock errors. */
+  private static final double USABLE_LIFETIME_SHARE = 0.8;
 
   /** Keeps the arithmetic on a hostile report from overflowing. */
   private static final long MAX_AGE_MS = 1L << 50;
@@ -43,6 +47,12 @@ public final class LogTimeEstimator {
   /** By how much the reports' median exceeds the estimate, at most {@link #TOLERANCE_MS}. */
   private volatile long lagMs;
 
+  /**
+   * The longest timeout, minus the estimate's lead over the reports' median. Shorter timeouts
+   * ignore that lead, because a stale or hostile report would make them expire.
+   */
+  private volatile long maxRemainingMs = Long.MAX_VALUE;
+
   /** Both clocks give milliseconds. */
   public LogTimeEstimator(LongSupplier wallClock, LongSupplier monotonicClock) {
     this.wallClock = wallClock;
@@ -54,9 +64,13 @@ public final class LogTimeEstimator {
     return monotonicClock.getAsLong() + offsetMs;
   }
 
-  /** Returns the log time in {@code remainingMs}, corrected for a tolerated lag of the estimate. */
+  public static long getMaxTimeoutMs(Parameters parameters) {
+    return (long) (parameters.getMaxRequestLifetimeMs() * USABLE_LIFETIME_SHARE);
+  }
+
+  /** Returns the log time in {@code remainingMs}, corrected for the estimate's tolerated error. */
   public long computeDeadlineMs(long remainingMs) {
-    return getLogTimeMs() + lagMs + remainingMs;
+    return getLogTimeMs() + lagMs + Math.min(remainingMs, maxRemainingMs);
   }
 
   /** Returns whether a standby has agreed with the estimate, or 2f + 1 domains have reported. */
@@ -103,6 +117,9 @@ public final class LogTimeEstimator {
     }
     offsetMs = Math.max(offsetMs, state.getLogTimeMs() - nowMs);
     lagMs = Math.clamp(medianMs - offsetMs, 0, TOLERANCE_MS);
+    maxRemainingMs =
+        getMaxTimeoutMs(state.getChain().getParameters())
+            - Math.clamp(offsetMs - medianMs, 0, TOLERANCE_MS);
     if (Math.abs(report.findNearestMs(offsetMs) - offsetMs) > TOLERANCE_MS) {
       return false;
     }
