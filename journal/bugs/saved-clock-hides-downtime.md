@@ -53,3 +53,21 @@ The wait has no timeout, and an error of `timedatectl` counts as unsynchronized.
 
 By a model that wrote neither the code nor the proof. **Agreed.** Log time is the median of an anchor's parents, so the case needs more than f wrong clocks, and no stated fault makes a correct clock wrong.
 The history also stays sequential, so P1 holds. Hostile domains count: beside f of them, one correct domain with a stopped clock can suffice. The unit's dependency was checked by reading only.
+
+## Other supervisors
+
+A model that read this file noted that only the systemd unit waited. The manager now waits too (`ClockSynchronization`), by the criterion of `timedatectl`: the kernel's `maxerror` is below 16 s.
+
+| option | verdict |
+|---|---|
+| Always wait | Development machines and containers without NTP would never start |
+| An option that enables the wait | Omitting it goes unnoticed |
+| Wait after a boot, if this data directory has seen a synchronized clock | Chosen. A restart during an outage of NTP does not wait, as under the unit. |
+| Clients reject a receipt whose log time is far behind their clock | The fill is approved and stored by then, and clients are promised to work with any clock |
+
+`ManagerProcessIT.aHostThatHadNtpWaitsForItAfterABoot` runs a real manager, with `strace` supplying the kernel's answer, and fails without the fix. `ClockSynchronizationTest` covers the rule. No real boot was tested.
+The cost is that such a host needs an operator if it boots while NTP is unreachable. The unit denies `adjtimex`, so there only its own wait applies.
+
+**What remains** is a host outside the unit that has never seen a synchronized clock with this data directory, or cannot ask the kernel. The simulator's hosts are of that kind, so its test stays an expected failure.
+Take run A, in which all such hosts restart after 10 s, and run B, in which they restart after 10 minutes and 10 s with clocks that lost 10 minutes. Disks, wall clocks, monotonic clocks and the kernel's status are equal,
+and so are the clients' messages if the clients of A have fast clocks, which they may. The hosts must serve in A, so they serve in B.

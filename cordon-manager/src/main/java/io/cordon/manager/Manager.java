@@ -175,14 +175,12 @@ public final class Manager implements AutoCloseable {
     EpochRecorder epochRecorder =
         new EpochRecorder(directory.getServiceDirectory().resolveSibling("epochs"));
     ClusterIdentity cluster = epochRecorder.loadEpochs(directory.getCluster());
-    ServiceResolver services =
-        new ServiceCatalog(directory.getServiceDirectory(), () -> !loop.isCurrentThread());
-    if (services.findService(cluster.getGenesis().getService()).isEmpty()) {
-      LOG.atWarn()
-          .addKeyValue("service", cluster.getGenesis().getService().getName())
-          .log("the genesis service is not installed");
-    }
+    ServiceResolver services = loadServices(cluster);
     data = DataDirectory.lockDirectory(config.dataDirectory());
+    ClockSynchronization clock = new ClockSynchronization(config.dataDirectory());
+    if (!clock.waitForClock(getTermination())) {
+      return;
+    }
     ListenAddresses addresses = ListenAddresses.resolveAddresses(config.listenAddress());
     HostTransport.Options options =
         new HostTransport.Options(
@@ -211,6 +209,7 @@ public final class Manager implements AutoCloseable {
     String owner =
         "host " + config.host() + " of cluster " + Digests.formatHex(cluster.getClusterId());
     DataDirectory.Stores stores = data.openStores(owner, loop, metrics);
+    clock.startRecording(getTermination());
     DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(config.dataDirectory(), stores.states());
     ChangeDisk changes = config.createChangeDisk();
     Environment environment =
@@ -236,6 +235,17 @@ public final class Manager implements AutoCloseable {
           started.complete(null);
         });
     CompletableFuture.anyOf(started, loop.getTermination()).exceptionally(_ -> null).join();
+  }
+
+  private ServiceResolver loadServices(ClusterIdentity cluster) throws IOException {
+    ServiceResolver services =
+        new ServiceCatalog(directory.getServiceDirectory(), () -> !loop.isCurrentThread());
+    if (services.findService(cluster.getGenesis().getService()).isEmpty()) {
+      LOG.atWarn()
+          .addKeyValue("service", cluster.getGenesis().getService().getName())
+          .log("the genesis service is not installed");
+    }
+    return services;
   }
 
   private void registerSignatureCounters(ClusterIdentity cluster) {

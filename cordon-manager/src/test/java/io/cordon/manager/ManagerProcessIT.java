@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.ZipEntry;
@@ -113,6 +114,27 @@ class ManagerProcessIT {
     assertThat(getLogFile()).content().contains("Input/output error");
   }
 
+  @Test
+  void aHostThatHadNtpWaitsForItAfterABoot() throws Exception {
+    Process first = startWithClockError(/* maxErrorUs= */ 1_000);
+    hosts.waitForPage(0, "/readyz", "no command yet");
+    first.destroyForcibly().waitFor();
+    Path file = hosts.getDirectory(0).resolve("data").resolve(ClockSynchronization.FILE_NAME);
+    assertThat(file).isNotEmptyFile();
+    Files.writeString(file, "an earlier boot");
+    Files.delete(getLogFile());
+
+    Process second = startWithClockError(/* maxErrorUs= */ 16_000_000);
+    while (second.isAlive()
+        && !Files.readString(getLogFile()).matches("(?s).*(waiting for NTP|manager started).*")) {
+      Thread.sleep(50);
+    }
+    second.destroy();
+
+    assertThat(waitForExit(second)).isZero();
+    assertThat(getLogFile()).content().contains("waiting for NTP").doesNotContain("started");
+  }
+
   /** Exits once the catalog of a host directory has a jar. */
   static final class JarWaiter {
     public static void main(String[] arguments) throws InterruptedException {
@@ -126,6 +148,23 @@ class ManagerProcessIT {
   /** The first of the system {@code calls} on {@code path} fails with EIO. */
   private Process startWithIoError(Class<?> mainClass, String path, String calls)
       throws IOException {
+    return startTracedProcess(
+        mainClass,
+        "--trace-path=" + hosts.getDirectory(0).resolve(path),
+        "--inject=" + calls + ":error=EIO:when=1");
+  }
+
+  /** Overwrites the first four fields of each {@code struct timex} that the kernel returns. */
+  private Process startWithClockError(long maxErrorUs) throws IOException {
+    String fields = "00".repeat(24) + HexFormat.of().toHexDigits(Long.reverseBytes(maxErrorUs));
+    return startTracedProcess(
+        CommandHandler.class,
+        "--trace=clock_adjtime",
+        "--inject=clock_adjtime:poke_exit=@arg2=" + fields);
+  }
+
+  private Process startTracedProcess(Class<?> mainClass, String filter, String injection)
+      throws IOException {
     try {
       return startProcess(
           mainClass,
@@ -133,8 +172,8 @@ class ManagerProcessIT {
           "--daemonize",
           "--follow-forks",
           "--output=" + root.resolve("strace.log"),
-          "--trace-path=" + hosts.getDirectory(0).resolve(path),
-          "--inject=" + calls + ":error=EIO:when=1");
+          filter,
+          injection);
     } catch (IOException e) {
       assumeTrue(System.getenv("CORDON_REQUIRE_TOOLS") != null, "strace is not on PATH");
       throw e;

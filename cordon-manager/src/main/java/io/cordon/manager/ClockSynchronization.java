@@ -1,0 +1,119 @@
+package io.cordon.manager;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cordon.protocol.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delays the first start after a boot until NTP has set the clock, which may have stood still while
+ * the machine was off. Only a host that has had NTP waits: a file names the last boot in which its
+ * clock was synchronized.
+ */
+final class ClockSynchronization {
+  static final String FILE_NAME = "clock-synchronized";
+
+  /** The systemd unit's wait accepts the same file. */
+  private static final Path OVERRIDE_FILE = Path.of("/run/cordon-clock-verified");
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClockSynchronization.class);
+  private static final long POLL_INTERVAL_MS = 1_000;
+  private static final int POLLS_PER_WARNING = 60;
+
+  interface ClockReader {
+    Optional<KernelClock> readClock() throws IOException;
+  }
+
+  private final Path bootIdFile;
+  private final Path overrideFile;
+  private final ClockReader reader;
+
+  ClockSynchronization(Path dataDirectory) {
+    this(dataDirectory, OVERRIDE_FILE, KernelClock::readClock);
+  }
+
+  ClockSynchronization(Path dataDirectory, Path overrideFile, ClockReader reader) {
+    this.bootIdFile = dataDirectory.resolve(FILE_NAME);
+    this.overrideFile = overrideFile;
+    this.reader = reader;
+  }
+
+  /** Returns false if {@code termination} completes first. */
+  boolean waitForClock(CompletableFuture<Void> termination) throws IOException {
+    for (int pollCount = 0; isWaitNeeded(); pollCount++) {
+      if (pollCount % POLLS_PER_WARNING == 0) {
+        LOG.atWarn()
+            .addKeyValue("action", "if the clock is right without NTP, delete " + bootIdFile)
+            .log("waiting for NTP to synchronize the clock");
+      }
+      if (!sleepUnlessTerminated(termination)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Records this boot once its clock is synchronized, which can be long after the start. */
+  void startRecording(CompletableFuture<Void> termination) {
+    if (!recordBoot()) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("cordon-clock")
+          .start(
+              () -> {
+                boolean isFinished = false;
+                while (!isFinished) {
+                  isFinished = !sleepUnlessTerminated(termination) || recordBoot();
+                }
+              });
+    }
+  }
+
+  private boolean isWaitNeeded() throws IOException {
+    return readBootId().orElse(null) instanceof String bootId
+        && reader.readClock().orElse(null) instanceof KernelClock clock
+        && !clock.isSynchronized()
+        && !clock.bootId().equals(bootId)
+        && !Files.exists(overrideFile);
+  }
+
+  /** Returns whether no further attempt is needed. A full disk must not prevent a start. */
+  private boolean recordBoot() {
+    try {
+      if (!(reader.readClock().orElse(null) instanceof KernelClock clock)) {
+        return true;
+      }
+      if (clock.isSynchronized() && !readBootId().equals(Optional.of(clock.bootId()))) {
+        DurableFiles.replacePrivateFile(
+            bootIdFile, output -> output.write(clock.bootId().getBytes(US_ASCII)));
+      }
+      return clock.isSynchronized();
+    } catch (IOException e) {
+      LOG.debug("{} cannot be written: {}", bootIdFile, e.toString());
+      return false;
+    }
+  }
+
+  private Optional<String> readBootId() throws IOException {
+    try {
+      return Optional.of(new String(Files.readAllBytes(bootIdFile), US_ASCII));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean sleepUnlessTerminated(CompletableFuture<Void> termination) {
+    return termination
+        .handle((_, _) -> false)
+        .completeOnTimeout(true, POLL_INTERVAL_MS, MILLISECONDS)
+        .join();
+  }
+}
