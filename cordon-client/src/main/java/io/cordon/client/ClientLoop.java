@@ -176,7 +176,9 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   public void onMessage(int host, ByteString bytes) {
     ManagerMessage message;
     try {
-      message = Messages.parseMessage(ManagerMessage.parser(), bytes);
+      message =
+          Messages.parseMessage(
+              ManagerMessage.parser(), bytes, queries.replyLimits.getObjectLimit(bytes.size()));
     } catch (InvalidMessageException e) {
       onConnectionFailure(host);
       return;

@@ -1,5 +1,6 @@
 package io.cordon.client;
 
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.runtime.Channel;
 import java.util.Comparator;
@@ -38,6 +39,16 @@ final class ReplyLimits {
       case HISTORY_QUERY, HOST_QUERY -> MAX_REPORT_BYTES;
       default -> 0;
     };
+  }
+
+  /**
+   * Returns the number of objects that an admitted reply may decode to. A cluster state and
+   * evidence, which alone can be larger than a transfer, consist mostly of byte strings. As small
+   * objects they would take hundreds of megabytes.
+   */
+  int getObjectLimit(int byteCount) {
+    int maxDenseBytes = Math.max(commonLimitBytes, Channel.TRANSFER.getMaxMessageBytes());
+    return Messages.getObjectLimit(Math.min(byteCount, maxDenseBytes));
   }
 
   boolean isWithinCommonLimit(int byteCount) {

@@ -1,7 +1,15 @@
 package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.EpochChange;
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.StateProof;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class ReplyLimitsTest {
@@ -14,6 +22,28 @@ class ReplyLimitsTest {
     }
 
     assertThat(limits.isWithinCommonLimit(2 << 20)).isFalse();
+  }
+
+  @Test
+  void theLargestReplyMayBeAClusterStateButNotSmallObjects() throws InvalidMessageException {
+    ByteString state = ByteString.copyFrom(new byte[30 << 20]);
+    StateProof.Builder proof = StateProof.newBuilder().setClusterState(state);
+    assertThat(parseReply(proof).getStateProof().getClusterState()).isEqualTo(state);
+
+    EpochChange.Builder epoch = EpochChange.newBuilder();
+    for (int index = 0; index < 1_000; index++) {
+      epoch.getMembershipBuilder().addHostsBuilder();
+    }
+    proof
+        .setClusterState(state.substring(8 << 20))
+        .addAllEpochs(Collections.nCopies(3_000, epoch.build()));
+    assertThatThrownBy(() -> parseReply(proof)).hasMessageContaining("objects");
+  }
+
+  private ManagerMessage parseReply(StateProof.Builder proof) throws InvalidMessageException {
+    ByteString bytes = ManagerMessage.newBuilder().setStateProof(proof).build().toByteString();
+    return Messages.parseMessage(
+        ManagerMessage.parser(), bytes, limits.getObjectLimit(bytes.size()));
   }
 
   @Test
