@@ -22,9 +22,6 @@ import org.bouncycastle.openpgp.PGPPrivateKey;
 import org.bouncycastle.openpgp.PGPPublicKeyEncryptedData;
 import org.bouncycastle.openpgp.PGPSecretKey;
 import org.bouncycastle.openpgp.PGPSessionKey;
-import org.bouncycastle.openpgp.api.OpenPGPCertificate;
-import org.bouncycastle.openpgp.api.OpenPGPKey;
-import org.bouncycastle.openpgp.api.OpenPGPKeyReader;
 import org.bouncycastle.openpgp.bc.BcPGPObjectFactory;
 import org.bouncycastle.openpgp.operator.bc.BcPBESecretKeyDecryptorBuilder;
 import org.bouncycastle.openpgp.operator.bc.BcPGPDigestCalculatorProvider;
@@ -59,11 +56,7 @@ public final class Decryption {
     byte[] bytes = readKeyFile(file);
     List<PGPSecretKey> secretKeys = new ArrayList<>();
     try {
-      for (OpenPGPCertificate entry : new OpenPGPKeyReader().parseKeysOrCertificates(bytes)) {
-        if (entry instanceof OpenPGPKey key) {
-          key.getPGPSecretKeyRing().forEach(secretKeys::add);
-        }
-      }
+      secretKeys.addAll(SecretKeyPackets.parseKeys(bytes));
     } catch (IOException | RuntimeException _) {
       // Reported below, like an empty file.
     }

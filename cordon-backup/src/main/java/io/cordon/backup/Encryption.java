@@ -42,10 +42,29 @@ public final class Encryption {
               file,
               "has a key that is expired, revoked, dated in the future, self-signed with SHA-1 or not for encryption");
         }
-        certificate.getEncryptionKeys().forEach(key -> recipients.add(key.getPGPPublicKey()));
+        List<PGPPublicKey> keys =
+            certificate.getEncryptionKeys().stream()
+                .map(key -> key.getPGPPublicKey())
+                .filter(Encryption::isSupported)
+                .toList();
+        if (keys.isEmpty()) {
+          throw new InvalidFileException(
+              file,
+              "has a key whose algorithm is not supported, such as GnuPG's cv448; add a subkey with 'gpg --quick-add-key FINGERPRINT cv25519 encr'");
+        }
+        recipients.addAll(keys);
       }
     }
     return new Encryption(recipients);
+  }
+
+  private static boolean isSupported(PGPPublicKey key) {
+    try {
+      new Encryption(List.of(key)).writeContent(OutputStream.nullOutputStream(), _ -> {});
+      return true;
+    } catch (IOException | RuntimeException _) {
+      return false;
+    }
   }
 
   boolean isEnabled() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -200,9 +200,6 @@ class EncryptionTest {
 
   /** Appends a packet with the header and size of a Kyber subkey of GnuPG 2.5, and a signature. */
   @Test
-  @ExpectedFailure(
-      reason = "A secret key with a subkey of an unknown algorithm is refused",
-      messagePattern = "is not an OpenPGP secret key")
   void aSecretKeyWithAKyberSubkeyDecryptsWithItsOtherSubkey() throws Exception {
     try (GnuPg gpg = new GnuPg(directory)) {
       gpg.generateKey("first", "future-default", "");
@@ -217,6 +214,27 @@ class EncryptionTest {
 
     assertThat(decryptFile(encryptContent(content, "first.pub"), readKey("first.key", "")))
         .isEqualTo(content);
+  }
+
+  /** GnuPG 2.5.18 generated this key of type ed448 with cv448, which does not expire. */
+  @Test
+  void aKeyOfAnUnsupportedAlgorithmIsRefusedWithItsCause() throws IOException {
+    String key =
+        """
+        mEkFZZIAgBYAAAA/AytlcQHHcWBS6/JlgvVGdp4nzxLjk3ki6CXJCR7toGp4zcWbX8OlyepXFso0wPNE8NcmD6BH
+        MnFCWOAP2GOAtAR0ZXN0iOMFExYKAGMiIQXWXd9mLhkaAqFrcpcUd/FNehEEOmD/tlt8qhgVHSA08gUCZZIAgBsU
+        gAAAAAAEAA5tYW51MiwyLjUrMS4xMiwyLDICGwMFCwkIBwICIgIGFQoJCAsCBBYCAwECHgcCF4AAAHN1AcdRrdh1
+        8qR0FpP6aGIJwZSHpU1LCHh9UqtkadCh8OAkvPSDKdEYA9cA09yXu8jnlB+pOObsDlAVWQAByJFWEciN7NTCUZnO
+        CKfCCZsSsvWaGEiNBPYSw4PHHUyoKGydPIQGIbLq5pZ8W+1AqFrujOQTzfgFALhMBWWSAIASAAAAQgMrZW8BvAk1
+        LGwhJ4ZoCqKmLIj/MoCPRszTkZrxaIVANJKqsI4Xwj0jLfoSqTj3hG+0lub0pq5hrfmJrKcoAwEKCYjIBRgWCgBI
+        IiEF1l3fZi4ZGgKha3KXFHfxTXoRBDpg/7ZbfKoYFR0gNPIFAmWSAIAbFIAAAAAABAAObWFudTIsMi41KzEuMTIs
+        MiwyAhsMAABy5AHIqG5RE9ArvMsT2MW/Mk0FtklPBsAKvlzqQD47trk7kOjxgMKs/OLdLvRE4/zQ4YROufmy7ybS
+        lYmAAcUdCe+SVR8pJ+AyJYKtQjndDjloWO+s045NKL3uD7WdGIwMv0MzAYEieXhOtKOQPICaD6pjbyy/NgA=
+        """;
+    Path file = Files.write(directory.resolve("cv448.pub"), Base64.getMimeDecoder().decode(key));
+
+    assertThatThrownBy(() -> Encryption.readPublicKeys(List.of(file)))
+        .hasMessageContainingAll("cv448.pub", "algorithm is not supported");
   }
 
   private String readText(String name) throws IOException {
