@@ -10,4 +10,6 @@
 
 **Cost.** A damaged block now disables its caller until the file is repaired, like any other unusable file.
 
-**Open.** Two tokens that were joined without a newline look like one valid token.
+**Joined tokens.** Two tokens without a newline between them look like one valid token. A running gateway now reports a token that continues one that it had loaded, until the file is repaired (`CertificateFilesTest.aTokenThatIsAppendedWithoutANewlineIsReportedUntilItIsRepaired`). Splitting it was rejected, because the next start would join it again. Refusing 128 hex digits was rejected, because 0.4.0 allowed them.
+
+**Open.** A gateway that starts after the append cannot tell.

@@ -84,6 +84,23 @@ public record CallerFiles(
         certificateFile == null ? List.of() : readCertificates(certificateFile));
   }
 
+  /** Appending to a file without a final newline joins two tokens into one that looks valid. */
+  void checkSeparateTokens(List<String> previousTokens, List<String> tokens)
+      throws InvalidFileException {
+    for (String previous : previousTokens) {
+      for (int index = 0; index < tokens.size(); index++) {
+        if (tokenFile != null
+            && !tokens.contains(previous)
+            && tokens.get(index).startsWith(previous)) {
+          throw new InvalidFileException(
+              tokenFile,
+              "token %d continues an earlier one; insert the missing newline after its first %d characters"
+                  .formatted(index + 1, previous.length()));
+        }
+      }
+    }
+  }
+
   private static CallerFiles selectFiles(Path keyFile, Set<Path> existingFiles) {
     Path tokenFile = replaceKeySuffix(keyFile, ".token");
     Path certificateFile = replaceKeySuffix(keyFile, ".crt");

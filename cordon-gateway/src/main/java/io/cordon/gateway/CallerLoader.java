@@ -25,9 +25,14 @@ public final class CallerLoader {
 
   /**
    * The last read of one caller's files. With an error, {@code content} is from an earlier read.
+   *
+   * @param lastTokens those of the last read without an error
    */
   private record Entry(
-      List<FileVersion> versions, @Nullable Content content, @Nullable String error) {}
+      List<FileVersion> versions,
+      @Nullable Content content,
+      @Nullable String error,
+      List<String> lastTokens) {}
 
   private final ClusterIdentity cluster;
   private final Callers callers = new Callers();
@@ -75,7 +80,7 @@ public final class CallerLoader {
       CallerFiles files, boolean readsUnchangedFiles, Executor executor) {
     // The versions precede the content, so a concurrent write causes another read.
     List<FileVersion> versions = files.readVersions();
-    Entry previous = entries.getOrDefault(files, new Entry(List.of(), null, null));
+    Entry previous = entries.getOrDefault(files, new Entry(List.of(), null, null, List.of()));
     if (!readsUnchangedFiles
         && previous.error() == null
         && previous.versions().equals(versions)
@@ -89,13 +94,16 @@ public final class CallerLoader {
 
   private Entry readEntry(CallerFiles files, List<FileVersion> versions, Entry previous) {
     try {
-      return new Entry(versions, files.readContent(cluster), null);
+      Content content = files.readContent(cluster);
+      files.checkSeparateTokens(previous.lastTokens(), content.tokens());
+      return new Entry(versions, content, null, content.tokens());
     } catch (IOException e) {
       // A file may be partly written, so only a second failure in a row disables the caller.
       return new Entry(
           versions,
           previous.error() == null ? previous.content() : null,
-          String.valueOf(e.getMessage()));
+          String.valueOf(e.getMessage()),
+          previous.lastTokens());
     }
   }
 

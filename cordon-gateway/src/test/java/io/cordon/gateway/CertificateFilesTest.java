@@ -54,6 +54,30 @@ class CertificateFilesTest extends GatewayFixture {
   }
 
   @Test
+  void aTokenThatIsAppendedWithoutANewlineIsReportedUntilItIsRepaired() throws IOException {
+    Path keyFile = outputDirectory.resolve("shop.key");
+    new KeyFile(Ed25519.generatePrivateKey()).writeKey(keyFile);
+    Path tokenFile = outputDirectory.resolve("shop.token");
+    List<CallerFiles> files = List.of(new CallerFiles(keyFile, tokenFile, null, false));
+    CallerLoader loader = new CallerLoader(cluster.getIdentity());
+    loader.loadCallers(files, true);
+    String token = Files.readString(tokenFile).strip();
+
+    Files.writeString(tokenFile, token + "b".repeat(64));
+    for (int reload = 0; reload < 3; reload++) {
+      loader.loadCallers(files, true);
+      assertThat(loader.getCallers().listErrors())
+          .singleElement()
+          .asString()
+          .contains("shop.token", "missing newline")
+          .doesNotContain(token);
+    }
+    Files.writeString(tokenFile, token + "\n" + "b".repeat(64));
+    loader.loadCallers(files, true);
+    assertThat(loader.getCallers().listErrors()).isEmpty();
+  }
+
+  @Test
   void theValidEntryOfAKeyStoreIsServedUnderAnyAlias() throws Exception {
     assertRenewedEntryIsServed(Instant.now());
   }
