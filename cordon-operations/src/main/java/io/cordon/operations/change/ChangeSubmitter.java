@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +36,11 @@ public record ChangeSubmitter(
 
     int appliedCount = parts.size() - remainingParts.size();
     OperatorChangeOutcome outcome = OperatorChangeOutcome.getDefaultInstance();
+    long submissionId = new SecureRandom().nextLong();
     for (SignedOperatorChange part : remainingParts) {
-      outcome = client.submitOperatorChange(part, timeoutMs);
+      outcome =
+          client.submitOperatorChange(
+              part.toBuilder().setSubmissionId(submissionId).build(), timeoutMs);
       if (!outcome.getError().isEmpty()) {
         break;
       }
@@ -48,6 +52,11 @@ public record ChangeSubmitter(
     saveNewEpochs(client);
     long sequence = ChangeLedgers.getRecordedSequence(outcome);
     String error = outcome.getError();
+    // Before protocol version 5, the log records no id.
+    long recordedId = outcome.getChange().getSubmissionId();
+    if (error.isEmpty() && recordedId != 0 && recordedId != submissionId) {
+      throw new IOException("change " + sequence + " was applied by a concurrent call");
+    }
     return new Report(
         Json.createObject()
             .put("sequence", sequence)
