@@ -55,7 +55,9 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "down", description = "Stop the managers that 'up' started. Their data stays.")
+  @Command(
+      name = "down",
+      description = "Stop the managers, also those of 'cordon manager'. Their data stays.")
   static final class Down implements Callable<Integer> {
     @Mixin DirectoryOptions directory;
 

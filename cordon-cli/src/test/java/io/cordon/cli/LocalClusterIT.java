@@ -8,6 +8,10 @@ import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.gateway.GatewayBackend;
+import io.cordon.manager.ChildJvms;
+import io.cordon.operations.change.ChangeChecks;
+import io.cordon.operations.change.ChangeFiles;
+import io.cordon.operations.change.ChangeSubmitter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -15,6 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,6 +111,76 @@ class LocalClusterIT {
                 .assertExitCode(2)
                 .error())
         .contains("lacks the audit role");
+  }
+
+  @Test
+  @Timeout(120)
+  void aManagerThatWasStartedByHandIsUsedAndStopped() throws Exception {
+    initializeSingleHost();
+    Process manager =
+        new ProcessBuilder(
+                ChildJvms.getJavaCommand(),
+                "-cp",
+                ChildJvms.getClassPath(),
+                CordonCommand.class.getName(),
+                "manager",
+                "--config",
+                "hosts/d00-h00")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("output").toFile())
+            .start();
+    try {
+      assertThat(runCommand("cluster up --dir %s", directory).assertExitCode(0).output())
+          .contains("Started 0 managers");
+      runCommand("cluster down --dir %s", directory).assertExitCode(0);
+      assertThat(manager.waitFor(5, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      manager.destroyForcibly();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void onlyOneOfTwoConcurrentSubmissionsSucceeds() throws Exception {
+    initializeSingleHost();
+    runCommand("cluster up --dir %s", directory).assertExitCode(0);
+    Path genesis = directory.resolve("genesis.json");
+    Path change = directory.resolve("change.json");
+    Files.writeString(
+        change, "{\"change\": {\"actions\": [{\"put_client\": {\"id\": 0, \"revoked\": true}}]}}");
+    for (int operator = 0; operator < 2; operator++) {
+      runCommand(
+              "change sign --genesis %s --key %s %s",
+              genesis, directory.resolve("operators/operator-" + operator + ".key"), change)
+          .assertExitCode(0);
+    }
+    CyclicBarrier start = new CyclicBarrier(2);
+    Callable<Boolean> submission =
+        () -> {
+          try (CordonClient client = CordonClient.connect(genesis, ClientOptions.DEFAULTS)) {
+            client.fetchHistory(30_000);
+            start.await();
+            return new ChangeSubmitter(client, genesis, 30_000, _ -> {})
+                .submitParts(ChangeFiles.readParts(change), new ChangeChecks(false))
+                .successful();
+          } catch (IOException e) {
+            assertThat(e).hasMessageContaining("applied");
+            return false;
+          }
+        };
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      assertThat(executor.invokeAll(List.of(submission, submission)))
+          .extracting(Future::resultNow)
+          .containsExactlyInAnyOrder(true, false);
+    }
+  }
+
+  private void initializeSingleHost() {
+    runCommand(
+            "init --domains 1 --objects 1 --replicas 1 --output %s --base-port %s",
+            directory, ReservedPorts.reservePorts(2))
+        .assertExitCode(0);
   }
 
   @Test

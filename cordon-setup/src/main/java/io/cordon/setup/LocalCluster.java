@@ -46,8 +46,10 @@ public final class LocalCluster {
     Map<Path, Process> started = new LinkedHashMap<>();
     String refusalReason;
     try {
-      for (Path hostDirectory : listHostDirectories()) {
-        if (findManager(hostDirectory).isEmpty()) {
+      List<Path> hostDirectories = listHostDirectories();
+      Map<Path, ProcessHandle> running = findManagers(hostDirectories);
+      for (Path hostDirectory : hostDirectories) {
+        if (!running.containsKey(hostDirectory)) {
           Process process = ManagerLauncher.startManager(hostDirectory);
           started.put(hostDirectory, process);
           Files.writeString(hostDirectory.resolve(PID_FILE_NAME), process.pid() + "\n");
@@ -71,22 +73,20 @@ public final class LocalCluster {
 
   private static int stopManagers(Collection<Path> hostDirectories)
       throws IOException, InterruptedException {
-    int runningCount = 0;
-    for (Path hostDirectory : hostDirectories) {
-      Optional<ProcessHandle> manager = findManager(hostDirectory);
-      manager.ifPresent(ProcessHandle::destroy);
-      runningCount += manager.isPresent() ? 1 : 0;
-    }
+    Map<Path, ProcessHandle> running = findManagers(hostDirectories);
+    int runningCount = running.size();
+    running.values().forEach(ProcessHandle::destroy);
     long startNs = System.nanoTime();
-    for (Path hostDirectory : hostDirectories) {
-      while (findManager(hostDirectory).isPresent()) {
-        if (getElapsedMs(startNs) > 2 * STOP_TIMEOUT_MS) {
-          throw new IOException("the manager of " + hostDirectory + " survived SIGKILL");
-        } else if (getElapsedMs(startNs) > STOP_TIMEOUT_MS) {
-          findManager(hostDirectory).ifPresent(ProcessHandle::destroyForcibly);
-        }
-        Thread.sleep(POLL_INTERVAL_MS);
+    while (!running.isEmpty()) {
+      if (getElapsedMs(startNs) > 2 * STOP_TIMEOUT_MS) {
+        throw new IOException("the managers of " + running.keySet() + " survived SIGKILL");
+      } else if (getElapsedMs(startNs) > STOP_TIMEOUT_MS) {
+        running.values().forEach(ProcessHandle::destroyForcibly);
       }
+      Thread.sleep(POLL_INTERVAL_MS);
+      running = findManagers(running.keySet());
+    }
+    for (Path hostDirectory : hostDirectories) {
       Files.deleteIfExists(hostDirectory.resolve(PID_FILE_NAME));
     }
     return runningCount;
@@ -163,6 +163,15 @@ public final class LocalCluster {
                 .formatted(entry.getValue().exitValue(), logFile, String.join("\n", tail)));
       }
     }
+  }
+
+  private static Map<Path, ProcessHandle> findManagers(Collection<Path> hostDirectories)
+      throws IOException {
+    Map<Path, ProcessHandle> managers = ManagerProcesses.findByDirectory(hostDirectories);
+    for (Path hostDirectory : hostDirectories) {
+      findManager(hostDirectory).ifPresent(manager -> managers.put(hostDirectory, manager));
+    }
+    return managers;
   }
 
   private static Optional<ProcessHandle> findManager(Path hostDirectory) throws IOException {
