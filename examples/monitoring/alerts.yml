@@ -77,7 +77,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The event loop of {{ $labels.instance }} is late 20% of the time."}
       - alert: CordonStorageSlow
-        expr: cordon_storage_log_unsynced_bytes > 16 * 1024 * 1024
+        expr: >-
+          rate(cordon_storage_log_sync_seconds_total[1m]) / rate(cordon_storage_log_syncs_total[1m]) > 0.25
+          or cordon_storage_log_unsynced_bytes > 16 * 1024 * 1024
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is slow."}

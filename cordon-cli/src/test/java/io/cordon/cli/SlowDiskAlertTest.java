@@ -4,7 +4,6 @@ import static io.cordon.fixtures.ExternalPrograms.findProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,9 +15,11 @@ class SlowDiskAlertTest {
       """
       rule_files: ['%s']
       tests:
-        - interval: 1m
+        - interval: 15s
           input_series:
-            - {series: 'cordon_storage_log_unsynced_bytes{instance="a"}', values: %dx10}
+            - {series: 'cordon_storage_log_unsynced_bytes{instance="a"}', values: %dx40}
+            - {series: 'cordon_storage_log_syncs_total{instance="a"}', values: 0+10x40}
+            - {series: 'cordon_storage_log_sync_seconds_total{instance="a"}', values: 0+%sx40}
           alert_rule_test:
             - eval_time: 10m
               alertname: CordonStorageSlow
@@ -37,22 +38,26 @@ class SlowDiskAlertTest {
 
   @Test
   void aLargeBacklogRaisesTheAlert() throws Exception {
-    assertThat(evaluateRules(32 << 20)).contains("SUCCESS");
+    assertThat(evaluateRules(32 << 20, 0.005)).contains("SUCCESS");
   }
 
   /** A host whose syncs took 1.5 s lost its replicas, so its backlog stayed below 220,000 bytes. */
   @Test
-  @ExpectedFailure(
-      reason = "CordonStorageSlow needs a backlog, which a host without replicas never has",
-      messagePattern = "alertname: CordonStorageSlow.*got:\\[\\]")
   void aSlowDiskWithoutReplicasRaisesTheAlert() throws Exception {
-    assertThat(evaluateRules(220_000)).contains("SUCCESS");
+    assertThat(evaluateRules(220_000, 1.5)).contains("SUCCESS");
   }
 
-  private String evaluateRules(int unsyncedBytes) throws Exception {
+  @Test
+  void aFastDiskRaisesNoAlert() throws Exception {
+    assertThat(evaluateRules(220_000, 0.005)).contains("got:[]");
+  }
+
+  private String evaluateRules(int unsyncedBytes, double syncSeconds) throws Exception {
     Path rules = Path.of("../examples/monitoring/alerts.yml").toRealPath();
     Path input =
-        Files.writeString(directory.resolve("test.yml"), RULE_TEST.formatted(rules, unsyncedBytes));
+        Files.writeString(
+            directory.resolve("test.yml"),
+            RULE_TEST.formatted(rules, unsyncedBytes, 10 * syncSeconds));
     Process process =
         new ProcessBuilder(promtool.toString(), "test", "rules", input.toString())
             .redirectErrorStream(true)

@@ -20,7 +20,7 @@ final class LogWriter {
   private static final int MAX_SMALL_GROUPS = 16;
 
   interface Listener {
-    void onGroupDurable(long groupBytes);
+    void onGroupDurable(long groupBytes, long durationNs);
   }
 
   private record Placement(LogRecord.Put record, ValueSource.OnDisk source) {}
@@ -91,9 +91,11 @@ final class LogWriter {
             bodyBytes,
             full && chain.hasNextSegment(),
             Checksums.computeChecksum(body, 0, bodyBytes));
+    long startNs = System.nanoTime();
     if (!commitWithRetries(segment, header, group)) {
       return false;
     }
+    long durationNs = System.nanoTime() - startNs;
     segment.advancePast(header);
     // The compactor may take the segment as soon as it is complete, so the index comes first.
     placements.forEach(placement -> index.markWritten(placement.record(), placement.source()));
@@ -104,7 +106,7 @@ final class LogWriter {
     // write.
     chain.getActiveSegment().writeSeal();
     queue.completeGroup(records.size(), bodyBytes);
-    listener.onGroupDurable(header.getGroupBytes());
+    listener.onGroupDurable(header.getGroupBytes(), durationNs);
     if (options.evictPages()) {
       PageCache.evictPages(segment.getPath(), segment.getEndOffset());
     }

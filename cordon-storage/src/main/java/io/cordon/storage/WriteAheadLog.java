@@ -76,6 +76,8 @@ final class WriteAheadLog implements Storage, Closeable {
     Metrics metrics = context.metrics();
     LongConsumer syncCounter =
         metrics.registerCounter(prefix + "_syncs", "Groups written and synced.");
+    LongConsumer durationCounter =
+        metrics.registerCounter(prefix + "_sync_us", "Time spent writing and syncing groups.");
     LongConsumer byteCounter =
         metrics.registerCounter(prefix + "_written_bytes", "Bytes appended, compaction included.");
     metrics.registerGauge(
@@ -94,8 +96,9 @@ final class WriteAheadLog implements Storage, Closeable {
             chain,
             reserve,
             compactor,
-            groupBytes -> {
+            (groupBytes, durationNs) -> {
               syncCounter.accept(1);
+              durationCounter.accept(durationNs / 1_000);
               byteCounter.accept(groupBytes);
               compactor.wakeIfNeeded();
               context.eventLoop().execute(this::runCompletedCallbacks);
