@@ -38,6 +38,7 @@ final class MonitoringServer implements AutoCloseable {
   }
 
   private static final long PAGE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final String HTML_TYPE = "text/html; charset=utf-8";
   private static final Response OK = Response.createText(200, "ok");
   private static final Response STARTING =
       Response.createText(503, "the manager is recovering its storage");
@@ -134,7 +135,7 @@ final class MonitoringServer implements AutoCloseable {
   /** However many clients ask, the loop is queried and a page rendered once a second at most. */
   private Response getPageResponse(String path) {
     if (!started) {
-      return STARTING;
+      return createUnavailablePage(STARTING);
     }
     synchronized (pageLock) {
       if (System.nanoTime() - pageTimeNs >= PAGE_LIFETIME_NS) {
@@ -144,14 +145,21 @@ final class MonitoringServer implements AutoCloseable {
       }
       return pageState
           .map(state -> pagesByPath.computeIfAbsent(path, _ -> createPageResponse(state, path)))
-          .orElse(UNRESPONSIVE);
+          .orElseGet(() -> createUnavailablePage(UNRESPONSIVE));
     }
+  }
+
+  private Response createUnavailablePage(Response cause) {
+    return new Response(
+        cause.status(),
+        HTML_TYPE,
+        statusPage.renderUnavailablePage(cause.body().toStringUtf8().strip()));
   }
 
   private Response createPageResponse(Optional<ClusterOverview> state, String path) {
     return state
         .flatMap(value -> statusPage.renderPage(value, path))
-        .map(html -> new Response(200, "text/html; charset=utf-8", html))
+        .map(html -> new Response(200, HTML_TYPE, html))
         .orElse(Response.createText(404, "the cluster state has no such host or object"));
   }
 

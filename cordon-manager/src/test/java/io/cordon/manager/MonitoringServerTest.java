@@ -3,7 +3,6 @@ package io.cordon.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
@@ -85,6 +84,7 @@ class MonitoringServerTest {
               HostStatus.getDefaultInstance(),
               0,
               /* maxCommitAgeMs= */ 2_000,
+              /* historyConfirmed= */ true,
               0,
               List.of(),
               /* inGracePeriod= */ false,
@@ -114,9 +114,6 @@ class MonitoringServerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A page that is opened while the manager recovers never refreshes",
-      messagePattern = "recovering its storage.*to contain")
   void thePageOfARecoveringManagerRefreshes(@TempDir Path root) throws Exception {
     try (TestHosts hosts = new TestHosts(root);
         MonitoringServer _ = createServer(hosts.getEndpoint(0), Runnable::run, Optional::empty)) {

@@ -11,6 +11,7 @@ import java.util.List;
  * An immutable copy of what one host knows about the cluster. It is not certified.
  *
  * @param groups indexed by object; empty until the first commit arrives
+ * @param historyConfirmed false while the commits may be stored ones that a restart replays
  * @param missingDomains those that take no part in the log, as the domain's validator sees it
  * @param inGracePeriod hosts that have not started may not be reported as down yet
  * @param events the latest since the host started, newest first
@@ -23,6 +24,7 @@ public record ClusterOverview(
     HostStatus status,
     long commitAgeMs,
     long maxCommitAgeMs,
+    boolean historyConfirmed,
     long activeTimeMs,
     List<Integer> missingDomains,
     boolean inGracePeriod,
@@ -78,6 +80,6 @@ public record ClusterOverview(
       int replicaCount) {}
 
   public boolean isStalled() {
-    return groups.isEmpty() || commitAgeMs > maxCommitAgeMs;
+    return groups.isEmpty() || !historyConfirmed || commitAgeMs > maxCommitAgeMs;
   }
 }

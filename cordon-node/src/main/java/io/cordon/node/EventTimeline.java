@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -132,7 +134,7 @@ final class EventTimeline {
     globalState = clusterState.getGlobalState();
     BitSet purgatory = getPurgatoryHosts(globalState);
     BitSet previousPurgatory = getPurgatoryHosts(previous);
-    addDifference(EventKind.PURGATORY_ENTERED, purgatory, previousPurgatory, this::getHostName);
+    addPurgatoryEvents(previousPurgatory);
     addDifference(EventKind.PURGATORY_LEFT, previousPurgatory, purgatory, this::getHostName);
     BitSet draining = createSet(globalState.getDrainingHostsList());
     BitSet previousDraining = createSet(previous.getDrainingHostsList());
@@ -147,6 +149,20 @@ final class EventTimeline {
       addEvent(
           EventKind.OPERATOR_CHANGE, List.of(Long.toString(globalState.getOperatorSequence() - 1)));
     }
+  }
+
+  /** A host that has missed commits learns of a purgatory after its start. */
+  private void addPurgatoryEvents(BitSet previousHosts) {
+    Map<Long, List<String>> namesByStartMs = new TreeMap<>();
+    for (PurgatoryEntry entry : globalState.getPurgatoryList()) {
+      if (!previousHosts.get(entry.getHost())) {
+        namesByStartMs
+            .computeIfAbsent(entry.getStartTimeMs(), _ -> new ArrayList<>())
+            .add(getHostName(entry.getHost()));
+      }
+    }
+    namesByStartMs.forEach(
+        (startMs, names) -> addEvent(startMs, EventKind.PURGATORY_ENTERED, names));
   }
 
   private void compareViews(ClusterUpdate update) {
@@ -223,8 +239,12 @@ final class EventTimeline {
   }
 
   private void addEvent(EventKind kind, List<String> subjects) {
+    addEvent(clusterState.getLogTimeMs(), kind, subjects);
+  }
+
+  private void addEvent(long logTimeMs, EventKind kind, List<String> subjects) {
     if (initialized && !subjects.isEmpty()) {
-      addBounded(events, new Event(clusterState.getLogTimeMs(), kind, subjects), MAX_EVENTS);
+      addBounded(events, new Event(logTimeMs, kind, subjects), MAX_EVENTS);
       LOG.atLevel(kind.warning ? Level.WARN : Level.INFO)
           .addKeyValue(kind.subjectKey, String.join(" ", subjects))
           .addKeyValue("commit_index", clusterState.getCommitIndex())

@@ -262,6 +262,7 @@ public final class Node implements EventHandler {
         getStatus(),
         feed.getUpdateAgeMs(),
         stallMonitor.getMaxCommitAgeMs(),
+        feed.isHistoryConfirmed(),
         clusterState.getActiveTimeMs(),
         stallMonitor.listMissingDomains(),
         stallMonitor.isInGracePeriod(),

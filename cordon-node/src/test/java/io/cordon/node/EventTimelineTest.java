@@ -2,7 +2,6 @@ package io.cordon.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ClusterOverview.Recovery;
 import io.cordon.protocol.LocalClusterState;
@@ -88,9 +87,6 @@ class EventTimelineTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A purgatory that a host learns of after its restart has the time of the restart",
-      messagePattern = "time of the purgatory.*but was: 100L")
   void aPurgatoryFromBeforeAFullUpdateKeepsItsTime() {
     GlobalState.Builder globalState = createPurgatory(6);
     globalState.addPurgatoryBuilder().setHost(5).setStartTimeMs(20);

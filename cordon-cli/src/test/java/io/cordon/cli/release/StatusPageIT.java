@@ -1,7 +1,10 @@
 package io.cordon.cli.release;
 
+import static io.cordon.cli.release.InstalledCluster.waitForText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.status.StatusPage;
 import io.cordon.node.ActivityReports;
@@ -24,11 +27,13 @@ import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
 import io.cordon.replica.proto.HostActivity;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -135,6 +140,58 @@ class StatusPageIT {
         .containsExactly("10.0/s", "8.5/s", "8.0/s", "≤ 150 ms", "> 5000 ms");
   }
 
+  @Test
+  void aLongClientNameLeavesItsRateOnAPhoneScreen() throws IOException {
+    membership.getHostsBuilder(0).setName("p".repeat(56));
+    browser.emulatePhone();
+    openPage("juvelin", "", 20);
+    assertThat(
+            browser.evaluateExpression(
+                "document.querySelector(\"[aria-label='Busiest clients'] td:last-child\").getBoundingClientRect().right <= innerWidth"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void anOpenPageFollowsItsManagerFromTheStartToTheStop() throws Exception {
+    String startPage = new StatusPage("juvelin", "a").renderUnavailablePage("recovering");
+    String row = "<tr><td><a href=/hosts/%d>host</a>";
+    AtomicReference<String> body = new AtomicReference<>("");
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          boolean isScript = exchange.getRequestURI().getPath().equals("/status.js");
+          String text = body.get();
+          exchange
+              .getResponseHeaders()
+              .set("Content-Type", isScript ? "text/javascript" : "text/html");
+          exchange.sendResponseHeaders(isScript || !text.isEmpty() ? 200 : 503, 0);
+          exchange
+              .getResponseBody()
+              .write((isScript ? StatusPage.SCRIPT : startPage + text).getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      browser.openPage("http://127.0.0.1:" + server.getAddress().getPort());
+      body.set("<section><table>" + row.formatted(1) + row.formatted(2) + row.formatted(3));
+      waitForText(() -> "links: " + browser.listTexts("a").size(), "links: 3");
+
+      browser.evaluateExpression("document.links[1].focus()");
+      body.set("<section><table>" + row.formatted(2) + row.formatted(3));
+      waitForText(() -> "links: " + browser.listTexts("a").size(), "links: 2");
+      assertThat(browser.evaluateExpression("document.activeElement.pathname"))
+          .isEqualTo("/hosts/2");
+    } finally {
+      server.stop(0);
+    }
+    waitForText(() -> browser.listTexts("#health").getFirst(), "does not answer. The page");
+    assertThat(
+            browser.evaluateExpression(
+                "getComputedStyle(document.querySelector('section')).filter"))
+        .isEqualTo("grayscale(1)");
+  }
+
   private void assertFitsWindowWidth() {
     assertThat(browser.evaluateExpression("document.documentElement.scrollWidth <= innerWidth"))
         .isEqualTo(true);
@@ -167,6 +224,7 @@ class StatusPageIT {
             HostStatus.newBuilder().setLogTimeMs(TIME_MS).setNotReadyReason(notReadyReason).build(),
             commitAgeMs,
             /* maxCommitAgeMs= */ 2_000,
+            /* historyConfirmed= */ true,
             /* activeTimeMs= */ 1_000,
             missingDomains,
             /* inGracePeriod= */ false,
@@ -189,7 +247,7 @@ class StatusPageIT {
     HostActivity.Builder report = HostActivity.newBuilder().addClients(3);
     report.addObjectsBuilder().setObject(5).setRequestCount(250).addClientRequestCounts(250);
     return new ActivityReports(
-        Parameters.getDefaultInstance(),
+        Parameters.newBuilder().setCopyCount(7).build(),
         _ -> Optional.of(membership.getHosts(0).getName()),
         Map.of(35, report.build().toByteString()));
   }

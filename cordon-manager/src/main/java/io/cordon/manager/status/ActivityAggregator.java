@@ -148,7 +148,9 @@ public final class ActivityAggregator {
         sortByLoad(
             IntStream.range(0, hosts.size())
                 .filter(roster::isActiveHost)
-                .mapToObj(this::createHostLoad),
+                .mapToObj(this::createHostLoad)
+                // The copies of an object have equal rates, and the sort by load is stable.
+                .sorted(Comparator.comparingDouble(ActivityAggregator::getAttemptRate).reversed()),
             HostLoad::corroborated,
             HostLoad::requestsPerSecond));
   }
@@ -213,6 +215,10 @@ public final class ActivityAggregator {
             : null);
   }
 
+  private static double getAttemptRate(HostLoad host) {
+    return host.reported() instanceof Attempts attempts ? attempts.attemptsPerSecond() : 0;
+  }
+
   private @Nullable Progress findProgress(int host, int object) {
     ReplicaStatus replica =
         findReplica(reportsByHost.getOrDefault(host, HostActivity.getDefaultInstance()), object);
@@ -227,7 +233,8 @@ public final class ActivityAggregator {
 
   private static ReplicaStatus findReplica(HostActivity report, int object) {
     return report.getReplicasList().stream()
-        .filter(replica -> replica.getObject() == object)
+        .filter(
+            replica -> replica.getObject() == object && !ReplicaPhase.RETIRED.isPhaseOf(replica))
         .findFirst()
         .orElse(ReplicaStatus.getDefaultInstance());
   }

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -111,9 +112,10 @@ final class ClusterPage {
         "h2",
         overview.groups().isEmpty()
             ? "Objects: unknown until a commit arrives"
-            : "Objects: %d complete, %d degraded, %d without a quorum"
+            : "Objects: %d %s, %d degraded, %d without a quorum"
                 .formatted(
                     model.countObjects("healthy"),
+                    model.isLogRunning() ? "complete" : "complete but waiting for the log",
                     model.countObjects("degraded"),
                     model.countObjects("failed")));
     html.addElement(
@@ -163,6 +165,7 @@ final class ClusterPage {
         "Events since this manager started",
         List.of("Time (UTC)", "Event"),
         overview.events().stream()
+            .sorted(Comparator.comparingLong(ClusterOverview.Event::logTimeMs).reversed())
             .map(
                 event ->
                     List.of(
@@ -225,7 +228,12 @@ final class ClusterPage {
                     ? ""
                     : "; learners: " + model.formatHosts(group.getCandidatesList()));
     String text = Integer.toString(view.getObject());
-    addCell(text, model.classifyView(view), tooltip, PageModel.createObjectLink(view.getObject()));
+    String state = model.classifyGroup(group);
+    addCell(
+        text,
+        state.equals("healthy") && !model.isLogRunning() ? "stalled" : state,
+        tooltip,
+        PageModel.createObjectLink(view.getObject()));
   }
 
   private void addCell(String text, String state, String tooltip, HtmlWriter.Link link) {

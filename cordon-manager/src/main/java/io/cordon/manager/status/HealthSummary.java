@@ -2,8 +2,10 @@ package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.replica.RequestSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ final class HealthSummary {
   private static final int DEGRADED_FAILURE_PERCENT = 5;
 
   private static final int SEVERE_FAILURE_PERCENT = 50;
+  private static final long SLOW_LATENCY_MS = 2_000;
 
   /** In descending order. One host's failed attempts do not show whether their retries succeed. */
   private enum Severity {
@@ -45,6 +48,7 @@ final class HealthSummary {
     checkLog();
     checkObjects();
     checkRequests();
+    checkOtherHosts();
     checkHost();
     findings.sort(Comparator.comparing(Finding::severity));
   }
@@ -53,7 +57,7 @@ final class HealthSummary {
   void writeSummary(HtmlWriter html) {
     Finding banner =
         findings.isEmpty()
-            ? new Finding(Severity.HEALTHY, "Every object has all its members.")
+            ? new Finding(Severity.HEALTHY, "Every object has all its members and copies.")
             : findings.getFirst();
     html.addText(
         "p",
@@ -81,9 +85,12 @@ final class HealthSummary {
         missingDomains.isEmpty()
             ? ""
             : " Missing domains: " + model.formatDomains(missingDomains) + ".";
-    int toleratedCount =
-        model.roster.getActiveDomains().size() - missingDomains.size() - model.roster.getQuorum();
-    if (overview.isStalled()) {
+    int toleratedCount = model.countToleratedDomains();
+    if (!overview.historyConfirmed() && overview.commitAgeMs() <= overview.maxCommitAgeMs()) {
+      addFinding(
+          Severity.NOT_SERVING,
+          "This host has seen no new commit since it or its validator started." + missing);
+    } else if (overview.isStalled()) {
       addFinding(
           Severity.NOT_SERVING,
           "No commit has reached this host for %d s: the log is stalled, or this host is cut off.%s Below is its last known state."
@@ -130,7 +137,25 @@ final class HealthSummary {
     }
     long degradedCount = model.countObjects("degraded");
     if (degradedCount > 0) {
-      addFinding(Severity.DEGRADED, "Objects that lack a member: " + degradedCount);
+      addFinding(
+          Severity.DEGRADED, "Objects that lack a member or a complete copy: " + degradedCount);
+    }
+  }
+
+  /** These are the states in which {@code cordon wait} keeps waiting. */
+  private void checkOtherHosts() {
+    GlobalState state = overview.globalState();
+    addHostFinding("Unreachable hosts: ", state.getDownHostsList());
+    addHostFinding(
+        "Hosts in purgatory: ",
+        state.getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList());
+    addHostFinding("Draining hosts: ", state.getDrainingHostsList());
+  }
+
+  private void addHostFinding(String prefix, List<Integer> hosts) {
+    List<Integer> activeHosts = hosts.stream().filter(model.roster::isActiveHost).toList();
+    if (!activeHosts.isEmpty()) {
+      addFinding(Severity.DEGRADED, prefix + model.formatHostIndexes(activeHosts) + ".");
     }
   }
 
@@ -142,6 +167,12 @@ final class HealthSummary {
           percent >= SEVERE_FAILURE_PERCENT ? Severity.ATTEMPTS_FAILING : Severity.DEGRADED,
           "%d%% of the %d requests to this host in the last %d s failed."
               .formatted(percent, requests.requestCount(), requests.durationMs() / 1_000));
+    }
+    if (requests.latency().getCount() > 0
+        && requests.latency().findQuantileBoundMs(0.99) > SLOW_LATENCY_MS) {
+      addFinding(
+          Severity.DEGRADED,
+          "The p99 latency of the requests to this host is above " + SLOW_LATENCY_MS + " ms.");
     }
   }
 

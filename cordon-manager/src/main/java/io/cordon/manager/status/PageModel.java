@@ -1,6 +1,7 @@
 package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CompleteLearner;
@@ -34,6 +35,9 @@ final class PageModel {
     }
     hostStates = new String[roster.getHostCount()];
     Arrays.fill(hostStates, "active");
+    listMissingDomains()
+        .forEach(
+            domain -> roster.getActiveHosts(domain).forEach(host -> hostStates[host] = "down"));
     overview.globalState().getDownHostsList().forEach(host -> hostStates[host] = "down");
     overview.globalState().getDrainingHostsList().forEach(host -> hostStates[host] = "draining");
     overview.globalState().getPurgatoryList().forEach(e -> hostStates[e.getHost()] = "purgatory");
@@ -61,11 +65,29 @@ final class PageModel {
         >= Views.getQuorum(view);
   }
 
-  String classifyView(View view) {
+  boolean isLogRunning() {
+    return !overview.isStalled() && countToleratedDomains() >= 0;
+  }
+
+  /** Returns how many further domains may fail before the log stops, or less than 0. */
+  int countToleratedDomains() {
+    return roster.getActiveDomains().size() - listMissingDomains().size() - roster.getQuorum();
+  }
+
+  boolean lacksCopies(Group group) {
+    return Views.countCompleteCopies(group)
+        < Copies.getCopyCount(
+            overview.activity().parameters(), roster, group.getView().getReplicaCount());
+  }
+
+  String classifyGroup(Group group) {
+    View view = group.getView();
     if (!hasReachableQuorum(view)) {
       return "failed";
     }
-    return view.getMembersCount() < view.getReplicaCount() ? "degraded" : "healthy";
+    return view.getMembersCount() < view.getReplicaCount() || lacksCopies(group)
+        ? "degraded"
+        : "healthy";
   }
 
   int getReplicaCount(int host) {
@@ -110,9 +132,7 @@ final class PageModel {
   }
 
   long countObjects(String state) {
-    return overview.groups().stream()
-        .filter(group -> classifyView(group.getView()).equals(state))
-        .count();
+    return overview.groups().stream().filter(group -> classifyGroup(group).equals(state)).count();
   }
 
   ClusterActivity aggregateActivity() {
@@ -138,7 +158,11 @@ final class PageModel {
   }
 
   String formatHosts(List<Member> members) {
-    return formatNames(members.stream().map(m -> roster.getHost(m.getHost()).getName()).toList());
+    return formatHostIndexes(members.stream().map(Member::getHost).toList());
+  }
+
+  String formatHostIndexes(List<Integer> hosts) {
+    return formatNames(hosts.stream().map(host -> roster.getHost(host).getName()).toList());
   }
 
   String formatDomains(List<Integer> domains) {

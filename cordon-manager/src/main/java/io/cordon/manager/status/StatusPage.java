@@ -59,6 +59,14 @@ public record StatusPage(String clusterName, String hostName) {
     return Optional.of(html.toString());
   }
 
+  /** Returns a page that shows {@code reason} until a refresh replaces it. */
+  public String renderUnavailablePage(String reason) {
+    HtmlWriter html = new HtmlWriter(PAGE_HEAD);
+    html.addText("title", "Cordon: " + clusterName);
+    html.addText("p", reason, "id", "health", "class", "failed", "role", "status");
+    return html.toString();
+  }
+
   private void writeHeader(HtmlWriter html, ClusterOverview overview) {
     html.addText("title", "Cordon: " + clusterName);
     html.addElement("h1", () -> html.addText("a", "Cordon cluster " + clusterName, "href", "/"));

@@ -47,21 +47,52 @@ function updateElement(current, next) {
   updateChildren(current, next);
 }
 
+/**
+ * Updates the body. Rows can shift, so the focus follows its link, or leaves one that has gone.
+ * @param {Document} next
+ * @returns {void}
+ */
+function updatePage(next) {
+  const focused = document.activeElement;
+  const link = focused?.getAttribute("href");
+  const container = focused?.closest("section, #domains, #objects");
+  updateElement(document.body, next.body);
+  if (
+    focused instanceof HTMLElement &&
+    link &&
+    document.activeElement?.getAttribute("href") !== link
+  ) {
+    focused.blur();
+    const links = [...(container?.querySelectorAll("a") ?? [])];
+    links.find((other) => other.getAttribute("href") === link)?.focus({ preventScroll: true });
+  }
+}
+
+/**
+ * @param {string} reason
+ * @returns {void}
+ */
+function markStale(reason) {
+  document.body.className = "stale";
+  const banner = document.getElementById("health");
+  if (banner !== null) {
+    banner.className = "failed";
+    banner.textContent = `This manager does not answer${reason}. The page is out of date; open another host's.`;
+  }
+}
+
 /** @returns {Promise<void>} */
 async function refreshPage() {
   try {
     const response = await fetch(location.href, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-    const text = await response.text();
-    if (!response.ok) {
-      throw new Error(text.trim());
+    const next = new DOMParser().parseFromString(await response.text(), "text/html");
+    if (response.ok) {
+      updatePage(next);
+    } else {
+      markStale(`: ${next.body.textContent?.trim()}`);
     }
-    updateChildren(document.body, new DOMParser().parseFromString(text, "text/html").body);
-  } catch (error) {
-    const banner = document.getElementById("health");
-    if (banner !== null) {
-      banner.className = "failed";
-      banner.textContent = `This manager does not answer (${error}). The page is out of date; open another host's.`;
-    }
+  } catch {
+    markStale("");
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

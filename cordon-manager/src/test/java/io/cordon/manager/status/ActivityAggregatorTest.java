@@ -93,6 +93,7 @@ class ActivityAggregatorTest {
   void anIncompleteLearnerShowsItsProgress() {
     incompleteHost = 39;
     HostActivity.Builder report = HostActivity.newBuilder();
+    report.addReplicasBuilder().setObject(1).setPhase("retired").setExecutedHeight(395);
     report
         .addReplicasBuilder()
         .setObject(1)
@@ -105,6 +106,13 @@ class ActivityAggregatorTest {
         .contains("Members: 14 of 14. Complete copies: 39 of 40. Incomplete learners: 1.");
     assertThat(createTables().listTables().getLast().rows())
         .containsExactly(List.of("d39-h00", 1, "catching-up", "4/9"));
+  }
+
+  @Test
+  void ofEquallyBusyHostsThatWithTheMostAttemptsIsFirst() {
+    setReports(25, 26, createReport(1, 300, 5, 20).setAttemptCount(300));
+
+    assertThat(createTables().activity().hosts().getFirst().name()).isEqualTo("d25-h00");
   }
 
   private void assertCorrectLoad() {

@@ -49,6 +49,7 @@ class DetailPagesTest {
             status.build(),
             /* commitAgeMs= */ 20,
             /* maxCommitAgeMs= */ 2_000,
+            /* historyConfirmed= */ true,
             /* activeTimeMs= */ 1_000,
             List.of(),
             /* inGracePeriod= */ false,

@@ -2,18 +2,19 @@ package io.cordon.manager.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +24,22 @@ class HealthSummaryTest {
 
   private final DurationHistogram latency = new DurationHistogram();
   private final GlobalState.Builder globalState = GlobalState.newBuilder();
+  private final Parameters.Builder parameters = Parameters.newBuilder().setCopyCount(5);
   private int hostsPerDomain = 1;
   private boolean inGracePeriod;
+
+  @Test
+  void theBannerIsGreenOnlyWithAllCopies() {
+    assertThat(renderPage(List.of(), 0)).contains(GREEN_BANNER);
+    parameters.setCopyCount(7);
+    assertThat(renderPage(List.of(), 0)).contains("a complete copy: 1", "0 complete, 1 degraded");
+  }
+
+  @Test
+  void noObjectIsGreenWhileTheLogIsStalled() {
+    hostsPerDomain = 2;
+    assertThat(renderPage(List.of(4, 5, 6), 0)).doesNotContain("cell healthy");
+  }
 
   @Test
   void unreachableMembersDoNotCountTowardAQuorum() {
@@ -63,26 +78,17 @@ class HealthSummaryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The hosts of domains that have stopped the log are shown as active",
-      messagePattern = "not to contain.*d06-h00: active")
   void hostsOfMissingDomainsAreNotShownAsActive() {
     assertThat(renderPage(List.of(4, 5, 6), 0)).doesNotContain("d06-h00: active");
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The banner is green while a host is in purgatory",
-      messagePattern = "not to contain.*id=\"health\" class=\"healthy\"")
   void aHostInPurgatoryIsANotice() {
     globalState.addPurgatoryBuilder().setHost(6);
     assertThat(renderPage(List.of(), 0)).doesNotContain(GREEN_BANNER);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The banner is green while requests take over 5 s",
-      messagePattern = "not to contain.*id=\"health\" class=\"healthy\"")
   void aLatencyOfSecondsIsANotice() {
     IntStream.range(0, 100).forEach(_ -> latency.addDuration(6_000));
     assertThat(renderPage(List.of(), 0)).doesNotContain(GREEN_BANNER);
@@ -99,13 +105,14 @@ class HealthSummaryTest {
             HostStatus.getDefaultInstance(),
             /* commitAgeMs= */ 20,
             /* maxCommitAgeMs= */ 2_000,
+            /* historyConfirmed= */ true,
             /* activeTimeMs= */ 1_000,
             missingDomains,
             inGracePeriod,
             new RequestSummary(10_000, 100, failedCount, Map.of(), latency),
             List.of(),
             List.of(),
-            ActivityReports.NONE);
+            new ActivityReports(parameters.build(), _ -> Optional.empty(), Map.of()));
     return new StatusPage("cluster", "host").renderPage(overview, "/").orElseThrow();
   }
 }

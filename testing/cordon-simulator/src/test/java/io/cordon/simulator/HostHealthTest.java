@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.node.ClusterOverview;
 import io.cordon.node.Node;
 import java.util.stream.IntStream;
@@ -14,9 +13,6 @@ class HostHealthTest {
       new RankedCluster(RankedCluster.createBuilder(7, 5), IntStream.empty());
 
   @Test
-  @ExpectedFailure(
-      reason = "A manager that restarts during a stall takes replayed commits as recent",
-      messagePattern = "the restarted host shows a running log")
   void aHostThatRestartsDuringAStallNeverShowsARunningLog() {
     cluster.readsBackWrites = false;
     cluster.runSteps(
