@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
@@ -21,7 +22,14 @@ record ChangeDriver(LogDriver driver) {
   /** Returns the recorded error. The next commit reports the added hosts as running. */
   String applyChange(OperatorChange.Builder change) {
     int hostCount = driver.clusterState.getRoster().getHostCount();
-    submitChange(signChange(List.of(0, 1), change));
+    SignedOperatorChange signed = signChange(List.of(0, 1), change);
+    submitChange(signed);
+    // A removal of hosts can be delayed.
+    driver.runUntil(
+        () ->
+            driver.clusterState.getGlobalState().getOperatorSequence()
+                > signed.getChange().getSequence(),
+        20_000);
     reportHostsFrom(hostCount);
     return driver.records.stream()
         .filter(ManagementRecord::hasOperatorChange)
@@ -86,7 +94,9 @@ record ChangeDriver(LogDriver driver) {
     while (!queue.isEmpty()) {
       driver
           .getPayload(driver.clusterState.getRoster().getActiveDomains().getFirst())
-          .mergeFrom(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)));
+          .mergeFrom(Messages.parseTrusted(Payload.parser(), queue.takePayload(driver.machine)))
+          // Version 4 ignores a block that announces a later one.
+          .setUnknownFields(UnknownFieldSet.getDefaultInstance());
       if (!queue.isEmpty()) {
         driver.applyCommit();
       }

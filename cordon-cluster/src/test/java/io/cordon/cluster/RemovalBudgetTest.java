@@ -3,7 +3,6 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
@@ -31,6 +30,7 @@ class RemovalBudgetTest {
 
   @Test
   void aSecondDomainWaitsUntilALaterCheckpointHasSettled() {
+    startWithoutRemovalDelay();
     driver.joinFilter = _ -> false;
     assertThat(applyChange(createRemoval("d01-h05"))).isEmpty();
     driver.runFor(5_000);
@@ -65,6 +65,7 @@ class RemovalBudgetTest {
 
   @Test
   void anIncreaseOfFConsumesTheBudget() {
+    startWithoutRemovalDelay();
     driver.joinFilter = _ -> false;
     assertThat(applyChange(addDomain(createRemoval("d01-h05"))))
         .startsWith("the change removes hosts of d01 and raises f,");
@@ -103,12 +104,9 @@ class RemovalBudgetTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A concurrent removal in another domain voids a signed change",
-      messagePattern = "d02-h05 is removed")
   void aChangeThatHadToWaitForACheckpointIsAppliedWithItsFirstSignatures() {
     ChangeDriver changes = new ChangeDriver(driver);
-    SignedOperatorChange second = changes.signChange(List.of(0, 1), createRemoval("d02-h05"));
+    SignedOperatorChange second = changes.signChange(List.of(0, 1), createRemoval("d02-h05").setExpiryMs(driver.logTimeMs + 3_600_000));
     driver.joinFilter = _ -> false;
     assertThat(applyChange(createRemoval("d01-h05"))).isEmpty();
     changes.submitChange(second);
@@ -122,6 +120,15 @@ class RemovalBudgetTest {
     assertThat(driver.clusterState.getRoster().getMembership().getHostsList())
         .as("d02-h05 is removed")
         .anyMatch(host -> host.getName().equals("d02-h05") && host.getRemoved());
+  }
+
+  /** Under protocol version 4, only the budget refuses a removal while learners do not report. */
+  private void startWithoutRemovalDelay() {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder().setProtocolVersion(4).setDomains(15, 7).setObjects(1, 5));
+    driver.orderBatch(0);
+    driver.runFor(5_000);
   }
 
   private List<Integer> listEndorserDomains() {

@@ -90,6 +90,8 @@ public enum ProtocolFeature {
   REQUEST_ISOLATION(5),
   /** An object orders no request until f + 1 domains have held its state, unless that is waived. */
   CONFIRMED_HOLDERS(5),
+  /** A removal of hosts waits until f + 2 domains store every write without them. */
+  DELAYED_REMOVALS(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */

@@ -2,6 +2,8 @@ package io.cordon.cluster.checkpoint;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
+import io.cordon.cluster.state.DepartingHosts;
+import java.util.function.IntPredicate;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.placement.ViewChanges;
@@ -307,6 +309,7 @@ public final class Checkpoints {
       return;
     }
     int requiredCount = state.getRequiredHolderCount(group);
+    IntPredicate isFenced = host -> DepartingHosts.isFencedHost(state, group, host);
     checkpoints.setSettledHeight(
         checkpoints
             .certified
@@ -314,7 +317,7 @@ public final class Checkpoints {
             .descendingKeySet()
             .stream()
             .filter(
-                height -> height <= settledHeight || group.countHolders(height) >= requiredCount)
+                height -> height <= settledHeight || group.countHolders(height, isFenced) >= requiredCount)
             .findFirst()
             .orElse(checkpoints.certified.firstKey()));
     if (checkpoints.getSettled().getHeight() != settledHeight) {

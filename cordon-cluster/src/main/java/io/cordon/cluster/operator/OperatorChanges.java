@@ -41,11 +41,13 @@ public final class OperatorChanges {
   private final Epochs epochs;
   private final Restoration restoration;
   private final LostBatches lostBatches;
+  private final RemovalDelay removalDelay;
 
   public OperatorChanges(
       ClusterState state, Epochs epochs, ViewChanges viewChanges, LostBatches lostBatches) {
     this.lostBatches = lostBatches;
     this.restoration = new Restoration(state, viewChanges);
+    this.removalDelay = new RemovalDelay(state);
     this.state = state;
     this.epochs = epochs;
   }
@@ -77,9 +79,9 @@ public final class OperatorChanges {
   }
 
   /** Correct domains post copies of a change that another domain's copy has preceded. */
-  private boolean hasValidSequence(OperatorChange change, DomainBlock block) {
+  private boolean hasValidSequence(OperatorChange change, long timestampMs, boolean clockAhead) {
     try {
-      checkSequence(change, block.timestampMs(), state.domains.get(block.domain()).getClockAhead());
+      checkSequence(change, timestampMs, clockAhead);
       return true;
     } catch (InvalidMessageException e) {
       return false;
@@ -151,7 +153,7 @@ public final class OperatorChanges {
       SignedOperatorChange change =
           ReleasedSchemas.parseMessage(
               SignedOperatorChange.parser(), encoding, state.operators.getProtocolVersion());
-      if (hasValidSequence(change.getChange(), block)) {
+      if (hasValidSequence(change.getChange(), block.timestampMs(), record.getClockAhead())) {
         verifySignatures(change);
         state.operators.setPendingChange(change);
       }
@@ -166,6 +168,15 @@ public final class OperatorChanges {
       return;
     }
     SignedOperatorChange change = state.operators.getPendingChange();
+    // A delayed change can expire.
+    if (state.operators.hasPendingRemoval() && !hasValidSequence(change.getChange(), state.getLogTimeMs(), /* clockAhead= */ false)) {
+      state.operators.clearPendingChange();
+      removalDelay.clearRemoval();
+      return;
+    }
+    if (removalDelay.delayChange(change.getChange())) {
+      return;
+    }
     long sequence = state.operators.getSequence();
     state.operators.clearPendingChange().setSequence(sequence + 1);
     if (ProtocolFeature.INDEPENDENT_CHANGES.isEnabled(state.operators.getProtocolVersion())) {
@@ -180,11 +191,14 @@ public final class OperatorChanges {
     OperatorPlan plan = null;
     try {
       RetiredKeys.checkChange(state.cluster.getGenesis(), change.getChange());
-      plan = ChangeContext.createContext(state).createPlan(change.getChange());
+      OperatorPlan validPlan = ChangeContext.createContext(state).createPlan(change.getChange());
+      removalDelay.validateObjects();
+      plan = validPlan;
       outcome.addAllEnrolledClientIds(plan.clients.enrolledIds);
     } catch (InvalidMessageException e) {
       outcome.setError(String.valueOf(e.getMessage()));
     }
+    removalDelay.clearRemoval();
     state.addRecord(ManagementRecord.newBuilder().setOperatorChange(outcome));
     if (plan != null) {
       applyPlan(plan, change.getChange());

@@ -1,5 +1,6 @@
 package io.cordon.cluster.ordering;
 
+import io.cordon.cluster.state.DepartingHosts;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.state.ClusterState;
@@ -69,6 +70,7 @@ public final class Ordering {
 
   private final CommitVotes votes;
   private final BundleVotes bundleVotes;
+  private final BatchHolders holders;
   private final ClusterState state;
   private final Suspicion suspicion;
   private final long checkpointIntervalMs;
@@ -79,6 +81,7 @@ public final class Ordering {
     this.suspicion = suspicion;
     votes = new CommitVotes(state.groups.size());
     bundleVotes = new BundleVotes(state, votes);
+    holders = new BatchHolders(state);
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
     parameters = state.cluster.getParameters();
   }
@@ -102,7 +105,7 @@ public final class Ordering {
             applyVotes(group, batch.getKey(), batch.getValue());
           }
         }
-        if (requiresEndorsements(group) && !state.isEnabled(ProtocolFeature.LEARNERS)) {
+        if (holders.requiresEndorsements(group) && !state.isEnabled(ProtocolFeature.LEARNERS)) {
           applyStorageVotes(group);
         }
       }
@@ -137,7 +140,10 @@ public final class Ordering {
       if (bundleVoters != null) {
         addBundleVoters(group, voters, bundleVoters, votes.getBatchBit(vote));
       } else if (votes.getReplicaId(vote) == Endorsements.getEndorserId(group.object)) {
-        voters.storageDomains.set(votes.getBlock(vote).domain());
+        int domain = votes.getBlock(vote).domain();
+        if (!DepartingHosts.isFencedDomain(state, group, domain)) {
+          voters.storageDomains.set(domain);
+        }
       } else {
         addVoter(
             group,
@@ -158,7 +164,7 @@ public final class Ordering {
         || (state.isEnabled(ProtocolFeature.LEARNERS)
             && (group.findCandidate(replicaId, domain) != null
                 || (replicaId == Endorsements.getEndorserId(group.object)
-                    && requiresEndorsements(group))));
+                    && holders.requiresEndorsements(group))));
   }
 
   private void addBundleVoters(
@@ -189,7 +195,11 @@ public final class Ordering {
       voters.voterMask |= member.voterMask;
       voters.proposerMask |= byProposer ? member.voterMask : 0;
     } else {
-      suspicion.recordLearnerHeard(block, group.getCandidateHost(block.domain()));
+      int host = group.getCandidateHost(block.domain());
+      suspicion.recordLearnerHeard(block, host);
+      if (DepartingHosts.isFencedHost(state, group, host)) {
+        return;
+      }
       voters.storageDomains.set(block.domain());
       if (byProposer) {
         voters.learnerProposerDomains.set(block.domain());
@@ -221,46 +231,6 @@ public final class Ordering {
     }
   }
 
-  private boolean requiresEndorsements(GroupState group) {
-    return Endorsements.isRequired(
-        state.operators.getProtocolVersion(), state.roster, group.getQuorum());
-  }
-
-  /** Returns the domains that have voted for a batch, in this commit or before. */
-  private static BitSet collectVotingDomains(
-      GroupState group, VoteTallies.Key key, long voterMask, Voters voters) {
-    BitSet domains = group.tallies.collectStorageDomains(key);
-    domains.or(voters.storageDomains);
-    for (MemberState member : group.members) {
-      if ((member.voterMask & voterMask) != 0) {
-        domains.set(member.domain);
-      }
-    }
-    return domains;
-  }
-
-  /**
-   * Returns whether two correct hosts store a batch that has a quorum of votes. Nothing can safely
-   * skip an ordered batch, so hostile voters must not suffice.
-   */
-  private boolean hasEnoughHolders(
-      GroupState group, VoteTallies.Key key, long voterMask, Voters voters) {
-    if (!requiresEndorsements(group)) {
-      return true;
-    }
-    int domainCount =
-        state.roster.countActiveDomains(collectVotingDomains(group, key, voterMask, voters));
-    return state.isEnabled(ProtocolFeature.LEARNERS)
-        ? domainCount >= Endorsements.getRequiredDomainCount(state.roster)
-        : Long.bitCount(voterMask) >= getGroupSize(group)
-            || domainCount > state.roster.getMaxFaulty();
-  }
-
-  /** A vacancy counts, because the attacker can have the last correct member removed. */
-  private static int getGroupSize(GroupState group) {
-    return Math.max(group.getView().getReplicaCount(), group.members.size());
-  }
-
   private void applyVotes(GroupState group, VoteTallies.Key key, Voters voters) {
     long height = group.chain.findHeight(key.batchDigest());
     if (height != OrderChain.NO_HEIGHT) {
@@ -275,7 +245,7 @@ public final class Ordering {
     long voterMask = voters.voterMask | group.tallies.getVoterMask(key);
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
-    boolean stored = hasQuorum && hasEnoughHolders(group, key, voterMask, voters);
+    boolean stored = hasQuorum && holders.hasEnoughHolders(group, key, voterMask, voters);
     boolean throttled = stored && (group.placement.getLacksHolders() || isThrottled(group));
     if (stored && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
@@ -301,7 +271,7 @@ public final class Ordering {
           .addUnderreplicatedBatchDigests(key.batchDigest().toByteString())
           .addUnderreplicatedVoterDomains(
               ByteString.copyFrom(
-                  collectVotingDomains(group, key, voterMask, voters).toByteArray()));
+                  holders.collectVotingDomains(group, key, voterMask, voters).toByteArray()));
     }
     if (hasQuorum) {
       group.tallies.startWait(key, commitIndex, commitIndex + (throttled ? 1 : MAX_WAIT_COMMITS));
@@ -329,7 +299,7 @@ public final class Ordering {
   private boolean isAuthenticated(GroupState group, int voterCount, long expiryMs) {
     boolean trustsGroup = !state.isEnabled(ProtocolFeature.ENDORSEMENTS);
     return (state.isEnabled(ProtocolFeature.LEARNERS)
-            || (trustsGroup && voterCount >= getGroupSize(group))
+            || (trustsGroup && voterCount >= BatchHolders.getGroupSize(group))
             || voterCount > state.roster.getMaxFaulty())
         && expiryMs
             > state.progress.getLastConfigChangeLogTimeMs()
@@ -348,7 +318,7 @@ public final class Ordering {
     if (uncovered
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
-        && (ConfirmedHolders.needsCheckpoint(group)
+        && (ConfirmedHolders.needsCheckpoint(group) || DepartingHosts.needsCheckpoint(group)
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs)) {
       orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
     }

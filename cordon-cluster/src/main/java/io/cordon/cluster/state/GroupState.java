@@ -2,6 +2,7 @@ package io.cordon.cluster.state;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
+import java.util.function.IntPredicate;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.DomainPenalty;
@@ -256,12 +257,17 @@ public final class GroupState {
    * height} or later.
    */
   public int countHolders(long height) {
+    return countHolders(height, _ -> false);
+  }
+
+  /** As {@link #countHolders(long)}, without the copies on hosts that match {@code isIgnored}. */
+  public int countHolders(long height, IntPredicate isIgnored) {
     BitSet domains = new BitSet();
     for (MemberState member : members) {
-      domains.set(member.domain, member.reportedHeight >= height);
+      domains.set(member.domain, member.reportedHeight >= height && !isIgnored.test(member.host));
     }
     for (CandidateRecord.Builder candidate : candidates) {
-      if (Candidates.isComplete(candidate) && candidate.getReportedHeight() >= height) {
+      if (Candidates.isComplete(candidate) && candidate.getReportedHeight() >= height && !isIgnored.test(candidate.getMember().getHost())) {
         domains.set(candidate.getMember().getDomain());
       }
     }

@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Parameters;
 /** Durations derived from the genesis parameters. The comments give the default values. */
 public final class Timeouts {
   private static final int MAX_DOUBLINGS = 10;
+  private static final long MIN_REMOVAL_MS = 20_000;
 
   /** Limit on a domain's silence : 4 s. */
   public final long suspicionMs;
@@ -61,6 +62,9 @@ public final class Timeouts {
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */
   public final long disputeMs;
 
+  /** A removal of hosts waits at most this long for other copies: 20 s, or more. */
+  public final long removalMs;
+
   /** The first purgatory entry: 30 s. */
   public final long purgatoryMs;
 
@@ -91,6 +95,7 @@ public final class Timeouts {
     balanceIntervalMs = suspicionMs / 2;
     loadPeriodMs = balanceIntervalMs * 5;
     disputeMs = suspicionMs * 5;
+    removalMs = Math.max(MIN_REMOVAL_MS, attemptMs * 4);
     purgatoryMs = parameters.getPurgatoryMs();
     drainRefillMs = Math.max(purgatoryMs, observationMs * 3);
     decayMs = Math.max(purgatoryMs * 10, drainRefillMs);

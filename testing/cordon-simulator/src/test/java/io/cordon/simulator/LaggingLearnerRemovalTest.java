@@ -1,6 +1,5 @@
 package io.cordon.simulator;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.runtime.Channel;
@@ -45,9 +44,6 @@ class LaggingLearnerRemovalTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A removal leaves one correct holder until a later checkpoint has settled",
-      messagePattern = "reads have no receipt")
   void writesReadBackAfterARemovalAndTheDiskLossOfTheOtherCorrectHolder() {
     cluster.runSteps(
         () -> {
@@ -91,7 +87,7 @@ class LaggingLearnerRemovalTest {
     cluster.waitUntil(
         "the change is recorded",
         () -> simulation.getClusterState().getGlobalState().getOperatorSequence() > sequence,
-        5_000);
+        25_000);
     hosts.stream()
         .filter(host -> !simulation.getClusterState().getRoster().isActiveHost(host.getIndex()))
         .forEach(SimulatedHost::crash);

@@ -1,0 +1,145 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Four members and five learners in 13 domains of two hosts: a write needs six holders. */
+class RemovalDelayTest {
+  private static final String TIMEOUT_ERROR = "after 20 s, fewer than 6 other hosts have";
+
+  private LogDriver driver = LogDriver.startGroup(13, 2, 4);
+  private final List<Member> learners = driver.clusterState.getGroup(0).getCandidatesList();
+  private final Member departing = learners.getFirst();
+
+  @Test
+  void aHostStaysUntilSixOtherHostsHoldTheLatestWrite() {
+    orderBatchWithTwoLearners();
+    submitChange(createRemoval(departing));
+    driver.runFor(2_000);
+    assertThat(isActive(departing)).isTrue();
+
+    driver.joinFilter = _ -> true;
+    driver.runUntil(() -> !isActive(departing), 1_000);
+  }
+
+  @Test
+  void theTimeoutRefusesTheRemovalAndEndsTheFence() {
+    orderBatchWithTwoLearners();
+    assertThat(new ChangeDriver(driver).applyChange(createRemoval(departing))).isNotEmpty();
+
+    assertThat(isActive(departing)).isTrue();
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
+  }
+
+  @Test
+  void anAllowedLossNeedsNoWait() {
+    orderBatchWithTwoLearners();
+    submitChange(createRemoval(departing).addAllowLossOfObjects(0));
+
+    assertThat(isActive(departing)).isFalse();
+  }
+
+  @Test
+  void theDepartingHostsVotesDoNotCountAsALearnerOrAsAnEndorser() {
+    orderBatchWithTwoLearners();
+    submitChange(createRemoval(departing));
+    Member endorser = departing.toBuilder().setReplicaId(Endorsements.getEndorserId(0)).build();
+
+    assertThat(tryOrderBatch(List.of(departing, learners.get(1)))).isFalse();
+    assertThat(tryOrderBatch(List.of(endorser, learners.get(1)))).isFalse();
+    assertThat(tryOrderBatch(learners.subList(1, 3))).isTrue();
+  }
+
+  @Test
+  void aDepartingMemberCountsTowardTheQuorumButNotAsAHolder() {
+    orderBatchWithTwoLearners();
+    submitChange(createRemoval(driver.getMembers(0).getFirst()));
+
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isFalse();
+    assertThat(tryOrderBatch(learners.subList(0, 3))).isTrue();
+  }
+
+  @Test
+  void noCheckpointSettlesWithTheDepartingHostsCopy() {
+    orderBatchWithTwoLearners();
+    long settledHeight = driver.clusterState.getGroup(0).getSettledHeight();
+    submitChange(createRemoval(departing));
+    driver.runFor(2_000);
+
+    assertThat(driver.getLatestCheckpoint(0).getHeight()).isGreaterThan(settledHeight);
+    assertThat(driver.clusterState.getGroup(0).getSettledHeight()).isEqualTo(settledHeight);
+  }
+
+  @Test
+  void anObjectWithoutEnoughOtherCopiesKeepsOrdering() {
+    driver = LogDriver.startGroupWithLearners(13, 2, 4, 2);
+    List<Member> onlyLearners = driver.clusterState.getGroup(0).getCandidatesList();
+    submitChange(createRemoval(onlyLearners.getFirst()));
+    assertThat(tryOrderBatch(onlyLearners)).isTrue();
+
+    driver.runFor(20_000);
+    assertThat(listErrors()).singleElement().asString().startsWith(TIMEOUT_ERROR);
+  }
+
+  @Test
+  void aRemovalThatExpiresWhileItWaitsIsNotApplied() {
+    orderBatchWithTwoLearners();
+    submitChange(createRemoval(departing).setExpiryMs(driver.logTimeMs + 2_000));
+    driver.runFor(2_000);
+    driver.joinFilter = _ -> true;
+    driver.runFor(2_000);
+
+    assertThat(listErrors()).isEmpty();
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
+  }
+
+  /** All learners report a checkpoint. Only two have the next batch, and keep reporting. */
+  private void orderBatchWithTwoLearners() {
+    driver.orderBatch(0);
+    driver.runFor(300);
+    driver.joinFilter = learners.subList(0, 2)::contains;
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
+  }
+
+  private boolean tryOrderBatch(List<Member> otherVoters) {
+    Batch batch = driver.createBatch(0, driver.getMembers(0).getFirst());
+    driver.submitsEndorsements = false;
+    driver.addVotes(batch, driver.getMembers(0));
+    driver.addVotes(batch, otherVoters);
+    driver.applyCommit();
+    return driver.entries.stream()
+        .anyMatch(entry -> entry.getBatchDigest().equals(MessageDigests.hashBatch(batch)));
+  }
+
+  private OperatorChange.Builder createRemoval(Member replica) {
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change
+        .addActionsBuilder()
+        .setRemoveHost(driver.clusterState.getRoster().getHost(replica.getHost()).getName());
+    return change;
+  }
+
+  private void submitChange(OperatorChange.Builder change) {
+    ChangeDriver changes = new ChangeDriver(driver);
+    changes.submitChange(changes.signChange(List.of(0, 1), change));
+  }
+
+  private boolean isActive(Member replica) {
+    return driver.clusterState.getRoster().isActiveHost(replica.getHost());
+  }
+
+  private List<String> listErrors() {
+    return driver.records.stream()
+        .filter(ManagementRecord::hasOperatorChange)
+        .map(record -> record.getOperatorChange().getError())
+        .toList();
+  }
+}
