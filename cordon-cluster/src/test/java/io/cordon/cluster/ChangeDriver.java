@@ -2,8 +2,8 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;

@@ -106,7 +106,9 @@ class RemovalBudgetTest {
   @Test
   void aChangeThatHadToWaitForACheckpointIsAppliedWithItsFirstSignatures() {
     ChangeDriver changes = new ChangeDriver(driver);
-    SignedOperatorChange second = changes.signChange(List.of(0, 1), createRemoval("d02-h05").setExpiryMs(driver.logTimeMs + 3_600_000));
+    SignedOperatorChange second =
+        changes.signChange(
+            List.of(0, 1), createRemoval("d02-h05").setExpiryMs(driver.logTimeMs + 3_600_000));
     driver.joinFilter = _ -> false;
     assertThat(applyChange(createRemoval("d01-h05"))).isEmpty();
     changes.submitChange(second);

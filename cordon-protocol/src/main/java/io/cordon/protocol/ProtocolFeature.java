@@ -92,6 +92,8 @@ public enum ProtocolFeature {
   CONFIRMED_HOLDERS(5),
   /** A removal of hosts waits until f + 2 domains store every write without them. */
   DELAYED_REMOVALS(5),
+  /** A bundled vote counts for no replica that became complete after the vote was committed. */
+  CURRENT_BUNDLE_VOTERS(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */

@@ -2,8 +2,6 @@ package io.cordon.cluster.checkpoint;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
-import io.cordon.cluster.state.DepartingHosts;
-import java.util.function.IntPredicate;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ordering.Ordering;
 import io.cordon.cluster.placement.ViewChanges;
@@ -16,6 +14,7 @@ import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.ConfirmedHolders;
+import io.cordon.cluster.state.DepartingHosts;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.Endorsements;
@@ -32,6 +31,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -317,7 +317,9 @@ public final class Checkpoints {
             .descendingKeySet()
             .stream()
             .filter(
-                height -> height <= settledHeight || group.countHolders(height, isFenced) >= requiredCount)
+                height ->
+                    height <= settledHeight
+                        || group.countHolders(height, isFenced) >= requiredCount)
             .findFirst()
             .orElse(checkpoints.certified.firstKey()));
     if (checkpoints.getSettled().getHeight() != settledHeight) {

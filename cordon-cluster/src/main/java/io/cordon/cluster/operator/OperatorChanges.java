@@ -169,7 +169,8 @@ public final class OperatorChanges {
     }
     SignedOperatorChange change = state.operators.getPendingChange();
     // A delayed change can expire.
-    if (state.operators.hasPendingRemoval() && !hasValidSequence(change.getChange(), state.getLogTimeMs(), /* clockAhead= */ false)) {
+    if (state.operators.hasPendingRemoval()
+        && !hasValidSequence(change.getChange(), state.getLogTimeMs(), /* clockAhead= */ false)) {
       state.operators.clearPendingChange();
       removalDelay.clearRemoval();
       return;

@@ -1,10 +1,12 @@
 package io.cordon.cluster.ordering;
 
-import io.cordon.cluster.state.DepartingHosts;
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.PendingCheckpoint;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
+import io.cordon.cluster.state.DepartingHosts;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
@@ -175,12 +177,21 @@ public final class Ordering {
       }
       int domain = voter.block().domain();
       if (group.getCandidateHost(domain) == voter.host()) {
-        addVoter(group, voters, voter.block(), /* member= */ null, voter.byProposer());
+        if (!isIncompleteLearner(group, domain)) {
+          addVoter(group, voters, voter.block(), /* member= */ null, voter.byProposer());
+        }
       } else if (group.findMemberInDomain(domain) instanceof MemberState member
           && member.host == voter.host()) {
         addVoter(group, voters, voter.block(), member, voter.byProposer());
       }
     }
+  }
+
+  /** Such a learner casts no vote, so a bundled one of its host is that of a retired copy. */
+  private boolean isIncompleteLearner(GroupState group, int domain) {
+    return state.isEnabled(ProtocolFeature.CURRENT_BUNDLE_VOTERS)
+        && group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder learner
+        && !Candidates.isComplete(learner);
   }
 
   /** Adds {@code member} or, if that is null, the learner of the block's domain. */
@@ -318,7 +329,8 @@ public final class Ordering {
     if (uncovered
         && group.hasQuorum()
         && hasRoomForCheckpoint(group)
-        && (ConfirmedHolders.needsCheckpoint(group) || DepartingHosts.needsCheckpoint(group)
+        && (ConfirmedHolders.needsCheckpoint(group)
+            || DepartingHosts.needsCheckpoint(group)
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs)) {
       orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
     }

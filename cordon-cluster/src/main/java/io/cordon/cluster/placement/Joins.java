@@ -1,12 +1,15 @@
 package io.cordon.cluster.placement;
 
 import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.Join;
+import java.util.List;
 
 /**
  * Decides whether a candidate's join shows a copy that may become a member. No dispute blocks a
@@ -57,12 +60,29 @@ public final class Joins {
         Candidates.pinsCheckpoint(candidate) && !isReady(group, candidate);
     candidate.setJoin(join);
     boolean ready = isReady(group, candidate);
+    if (ready && !Candidates.isComplete(candidate)) {
+      removeEarlyVotes(candidate.getMember().getHost());
+    }
     if (ready && successor != null) {
       state.changes.placementRequired = true;
     } else if (ready && state.isEnabled(ProtocolFeature.LEARNERS)) {
       Candidates.recordCompleteCopy(state, group, candidate);
     }
     return ready;
+  }
+
+  /**
+   * A vote that waits for its bundle names no replica id, and can be that of an earlier copy on
+   * {@code host}. The host's other copies repeat their votes.
+   */
+  private void removeEarlyVotes(int host) {
+    if (state.isEnabled(ProtocolFeature.CURRENT_BUNDLE_VOTERS)) {
+      for (RecentBundle.Builder bundle : state.bundles.values()) {
+        List<BundleVote> votes =
+            bundle.getEarlyVotesList().stream().filter(vote -> vote.getHost() != host).toList();
+        bundle.clearEarlyVotes().addAllEarlyVotes(votes);
+      }
+    }
   }
 
   /**

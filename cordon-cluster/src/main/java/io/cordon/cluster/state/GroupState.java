@@ -2,7 +2,6 @@ package io.cordon.cluster.state;
 
 import static io.cordon.protocol.Invariants.checkInvariant;
 
-import java.util.function.IntPredicate;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.DomainPenalty;
@@ -27,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -267,7 +267,9 @@ public final class GroupState {
       domains.set(member.domain, member.reportedHeight >= height && !isIgnored.test(member.host));
     }
     for (CandidateRecord.Builder candidate : candidates) {
-      if (Candidates.isComplete(candidate) && candidate.getReportedHeight() >= height && !isIgnored.test(candidate.getMember().getHost())) {
+      if (Candidates.isComplete(candidate)
+          && candidate.getReportedHeight() >= height
+          && !isIgnored.test(candidate.getMember().getHost())) {
         domains.set(candidate.getMember().getDomain());
       }
     }
