@@ -5,7 +5,6 @@ the request path, and no time remained for a run on 40 domains. Each has an expe
 
 | how it shows | cause | test | fix to try |
 |---|---|---|---|
-| A partition with members of half of the domains on one side stops the object | A member is its own domain's witness, so neither side gets a majority of complaints | `PartialPartitionTest` | Break the tie by rank |
 | One hostile member gives its object 2f + 2 copies | `Complaints.extendProofPeriod` believes one member | `LearnerAttackTest` | Charge the complaint to its domain |
 | Probes displace a member of a failed object with three correct copies | [An excuse needs f + 2 stop reasons](probes-of-failed-object.md) | `FailedObjectProbeTest` | None known |
 | A resignation voids a signed recovery | The change names one view | `RecoveryChangeTest` | Accept later views that only lack members |

@@ -209,14 +209,19 @@ public final class ProbeRequester {
       return;
     }
     request.setObject(copy.getObject()).addAllBatches(listLatestBatches());
-    domains.forEach(domain -> sendRequest(domain, request));
-  }
-
-  private void sendRequest(int domain, ProbeRequest.Builder request) {
-    requestCounter.accept(1);
-    context.sendMessage(
-        WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject()),
-        ProbeMessage.newBuilder().addRequests(request));
+    Set<Integer> silentDomains =
+        context.requesterBudget().getSilentDomains(copy.getObject(), context.getNowMs());
+    boolean needsOutsideWitnesses =
+        WitnessSelection.preventsMajority(context.clusterState(), silentDomains.size());
+    for (int domain : domains) {
+      int host =
+          needsOutsideWitnesses && silentDomains.contains(domain)
+              ? WitnessSelection.selectOutsideWitness(
+                  context.clusterState(), domain, copy.getObject())
+              : WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject());
+      requestCounter.accept(1);
+      context.sendMessage(host, ProbeMessage.newBuilder().addRequests(request));
+    }
   }
 
   /** Batches without a reservation come first, and then those whose reservation is old. */

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Selects the objects of one host whose stalled batches go to other domains' witnesses. While the
@@ -25,7 +26,10 @@ public final class RequesterBudget {
   /** The domains that any object of the host has asked in the tick {@link #askedTick}. */
   private final BitSet askedDomains = new BitSet();
 
-  private final Map<Integer, Long> silenceEndMsByObject = new HashMap<>();
+  /**
+   * By object and domain, until when the local witness's last finding of a silent member counts.
+   */
+  private final Map<Integer, Map<Integer, Long>> silenceEndTimesMs = new HashMap<>();
 
   /** The objects that have asked in {@link #sharedTick}, and their number in the tick before. */
   private final BitSet sharingObjects = new BitSet();
@@ -38,9 +42,21 @@ public final class RequesterBudget {
   private int timelyObject;
   private long timelyObjectRound = -1;
 
-  /** Records that the local witness gets nothing from a late member of {@code object}. */
-  void recordSilence(int object, long nowMs) {
-    silenceEndMsByObject.put(object, nowMs + URGENCY_LIFETIME_MS);
+  /** Records that the local witness gets nothing from the late member of {@code domain}. */
+  void recordSilence(int object, int domain, long nowMs) {
+    silenceEndTimesMs
+        .computeIfAbsent(object, _ -> new HashMap<>())
+        .put(domain, nowMs + URGENCY_LIFETIME_MS);
+  }
+
+  /** Returns the domains in which the member of {@code object} is silent. */
+  Set<Integer> getSilentDomains(int object, long nowMs) {
+    Map<Integer, Long> endTimesMs = silenceEndTimesMs.get(object);
+    if (endTimesMs == null) {
+      return Set.of();
+    }
+    endTimesMs.values().removeIf(endMs -> nowMs >= endMs);
+    return Set.copyOf(endTimesMs.keySet());
   }
 
   /**
@@ -48,7 +64,7 @@ public final class RequesterBudget {
    * silent member suffices, because complaints add up over a host's members.
    */
   boolean tryAcquireUrgency(int object, long nowMs) {
-    if (nowMs >= silenceEndMsByObject.getOrDefault(object, Long.MIN_VALUE)
+    if (getSilentDomains(object, nowMs).isEmpty()
         || (object != urgentObject && nowMs < urgentEndMs)) {
       return false;
     }

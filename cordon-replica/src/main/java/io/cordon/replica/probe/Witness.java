@@ -87,8 +87,7 @@ public final class Witness {
             .allMatch(batch -> Probe.getDigest(batch).size() == Digests.DIGEST_BYTES)
         && Views.isPlacedOn(context.clusterState().getGroup(object), host)
         && context.getRoster().isActiveHost(context.host().host())
-        && WitnessSelection.selectWitness(context.clusterState(), context.host().domain(), object)
-            == context.host().host()
+        && WitnessSelection.isWitness(context.clusterState(), context.host().host(), object)
         && budget.tryChargeRequest(host, request)) {
       objects.computeIfAbsent(object, this::createObjectWitness).acceptRequest(host, request);
     }
@@ -157,7 +156,7 @@ public final class Witness {
       exceeded |= policy.addLateness(object, domain, late.overdueMs(), lateMs, activeTimeMs);
     }
     if (policy.isSilent(object, domain)) {
-      context.requesterBudget().recordSilence(object, context.getNowMs());
+      context.requesterBudget().recordSilence(object, domain, context.getNowMs());
     }
     boolean slow = !policy.isWithholding(object, domain);
     if (exceeded

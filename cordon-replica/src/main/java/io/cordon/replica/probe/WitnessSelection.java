@@ -3,10 +3,13 @@ package io.cordon.replica.probe;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.PurgatoryEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Selects the one host of each domain that witnesses an object. */
+/** Selects the hosts of each domain that witness an object. */
 public final class WitnessSelection {
   private WitnessSelection() {}
 
@@ -25,14 +28,57 @@ public final class WitnessSelection {
   }
 
   /**
+   * Returns a witness that is no member, unless {@code domain} has no other host that is up. A
+   * member that is cut off gets no request, and finds only the reachable members late.
+   */
+  static int selectOutsideWitness(LocalClusterState clusterState, int domain, int object) {
+    List<Integer> memberHosts =
+        clusterState.getGroup(object).getView().getMembersList().stream()
+            .map(Member::getHost)
+            .toList();
+    List<Integer> hosts = listWitnessHosts(clusterState, domain, memberHosts);
+    return hosts.get(object % hosts.size());
+  }
+
+  /**
+   * Returns whether the other domains are no majority without {@code domainCount} silent witnesses.
+   * A domain that is wholly in purgatory may be silent in the log, which then does not count it.
+   */
+  static boolean preventsMajority(LocalClusterState clusterState, int domainCount) {
+    Roster roster = clusterState.getRoster();
+    if (2 * domainCount < roster.getActiveDomains().size() - roster.getMaxFaulty()) {
+      return false;
+    }
+    Set<Integer> purgatoryHosts =
+        clusterState.getGlobalState().getPurgatoryList().stream()
+            .map(PurgatoryEntry::getHost)
+            .collect(Collectors.toSet());
+    return 2L * domainCount
+        >= roster.getActiveDomains().stream()
+            .filter(domain -> !purgatoryHosts.containsAll(roster.getActiveHosts(domain)))
+            .count();
+  }
+
+  static boolean isWitness(LocalClusterState clusterState, int host, int object) {
+    int domain = clusterState.getRoster().getDomainOf(host);
+    return selectWitness(clusterState, domain, object) == host
+        || selectOutsideWitness(clusterState, domain, object) == host;
+  }
+
+  /**
    * Standbys run the log, so they are witnesses only if the domain has no other host that is up.
    */
   static List<Integer> listWitnessHosts(LocalClusterState clusterState, int domain) {
+    return listWitnessHosts(clusterState, domain, List.of());
+  }
+
+  private static List<Integer> listWitnessHosts(
+      LocalClusterState clusterState, int domain, List<Integer> avoidedHosts) {
     Roster roster = clusterState.getRoster();
     List<Integer> upHosts =
         removeUnlessAll(
             roster.getActiveHosts(domain), clusterState.getGlobalState().getDownHostsList());
-    return removeUnlessAll(upHosts, roster.getStandbys(domain));
+    return removeUnlessAll(removeUnlessAll(upHosts, avoidedHosts), roster.getStandbys(domain));
   }
 
   private static List<Integer> removeUnlessAll(List<Integer> hosts, List<Integer> removedHosts) {

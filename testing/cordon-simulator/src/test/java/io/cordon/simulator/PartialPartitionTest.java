@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -54,12 +53,25 @@ class PartialPartitionTest {
 
   /** Three members reach only each other and their own domains. No member is on a standby. */
   @Test
-  @ExpectedFailure(
-      reason = "If members of half of the domains are cut off, neither side is displaced",
-      messagePattern = "any receipt")
   void theObjectServesWhileMembersOfHalfOfTheDomainsAreCutOff() {
+    assertServiceWithCutMembers(6, 2, 5, 3);
+  }
+
+  /** The members that are cut off are no quorum, but their domains are half of all, or more. */
+  @ParameterizedTest
+  @CsvSource({"7, 2, 7, 4", "6, 2, 6, 4"})
+  void theObjectServesWhileMostOfItsMembersAreCutOff(
+      int domainCount, int hostsPerDomain, int replicaCount, int cutCount) {
+    assertServiceWithCutMembers(domainCount, hostsPerDomain, replicaCount, cutCount);
+  }
+
+  private static void assertServiceWithCutMembers(
+      int domainCount, int hostsPerDomain, int replicaCount, int cutCount) {
     RankedCluster cluster =
-        new RankedCluster(RankedCluster.createBuilder(6, 5).setDomains(6, 2), IntStream.empty());
+        new RankedCluster(
+            RankedCluster.createBuilder(domainCount, replicaCount)
+                .setDomains(domainCount, hostsPerDomain),
+            IntStream.empty());
     cluster.runSteps(
         () -> {
           List<Integer> cutHosts =
@@ -73,9 +85,9 @@ class PartialPartitionTest {
                               .getStandbys(member.getDomain())
                               .contains(member.getHost()))
                   .map(Member::getHost)
-                  .limit(3)
+                  .limit(cutCount)
                   .toList();
-          assertThat(cutHosts).hasSize(3);
+          assertThat(cutHosts).hasSize(cutCount);
           cluster.addFilter(
               (sender, receiver, _, _) ->
                   cutHosts.contains(sender) == cutHosts.contains(receiver)
