@@ -62,6 +62,9 @@ final class ScriptedGroup {
 
   long spareReplicaId;
 
+  /** All candidates are learners that the object needs urgently. */
+  boolean hasUrgentSpares;
+
   /** Candidates move a replica to a better-ranked domain, and fill no vacancy. */
   boolean movesReplica;
 
@@ -297,6 +300,8 @@ final class ScriptedGroup {
     int first = Math.max(0, checkpoints.size() - listedCheckpointCount);
     return Group.newBuilder()
         .addAllSpareReplicaIds(spareReplicaId == 0 ? List.of() : List.of(spareReplicaId))
+        .addAllSpareReplicaIds(
+            candidates.stream().filter(_ -> hasUrgentSpares).map(Member::getReplicaId).toList())
         .setUrgent(spareReplicaId == 0 && !movesReplica)
         .setQuorumAtRisk(!Views.hasQuorum(getView()))
         .setView(view)

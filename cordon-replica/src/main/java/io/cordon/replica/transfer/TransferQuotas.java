@@ -58,8 +58,8 @@ public final class TransferQuotas {
   private final LruCache<Long, Integer> chunkCountsByReplica =
       new LruCache<>(MAX_TRACKED_REQUESTERS);
 
-  private long nextBusyChunkMs = Long.MIN_VALUE;
-  private long nextLearnerChunkMs = Long.MIN_VALUE;
+  private final SharedChunkRate busyRate = new SharedChunkRate(/* burstMs= */ 0);
+  private final SharedChunkRate learnerRate = new SharedChunkRate(LEARNER_BURST_MS);
 
   public TransferQuotas(ReplicaContext context) {
     this.context = context;
@@ -102,14 +102,8 @@ public final class TransferQuotas {
           : tryChargeRepeat(host, byteCount);
     }
 
-    if (purpose != Purpose.VACANCY) {
-      if (context.getNowMs() < nextLearnerChunkMs
-          || (purpose == Purpose.BACKGROUND && !tryChargeBackground(roster, host, byteCount))) {
-        return false;
-      }
-      nextLearnerChunkMs =
-          Math.max(nextLearnerChunkMs, context.getNowMs() - LEARNER_BURST_MS)
-              + getLearnerIntervalMs() * byteCount / StateChunk.SPAN_BYTES;
+    if (purpose != Purpose.VACANCY && !tryChargeLearner(roster, host, purpose, byteCount)) {
+      return false;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
     return true;
@@ -122,13 +116,25 @@ public final class TransferQuotas {
     return context.load.isBusy() ? BUSY_LEARNER_INTERVAL_MS : IDLE_LEARNER_INTERVAL_MS;
   }
 
-  private boolean tryChargeBackground(Roster roster, int host, long byteCount) {
+  private boolean tryChargeLearner(Roster roster, int host, Purpose purpose, long byteCount) {
     long nowMs = context.getNowMs();
-    if ((context.load.isBusy() && nowMs < nextBusyChunkMs)
-        || !backgroundLimiter.tryAcquire(roster, host, byteCount, nowMs)) {
+    int domain = roster.getDomainOf(host);
+    boolean background = purpose == Purpose.BACKGROUND;
+    boolean hasBusyRate = background && context.load.isBusy();
+    long learnerCostMs = getLearnerIntervalMs() * byteCount / StateChunk.SPAN_BYTES;
+    long busyCostMs = BUSY_CHUNK_INTERVAL_MS * byteCount / StateChunk.SPAN_BYTES;
+    // Both turns are requested at once, so that their waits overlap.
+    boolean hasLearnerTurn = learnerRate.requestTurn(domain, learnerCostMs, nowMs);
+    boolean hasBusyTurn = !hasBusyRate || busyRate.requestTurn(domain, busyCostMs, nowMs);
+    if (!hasLearnerTurn
+        || !hasBusyTurn
+        || (background && !backgroundLimiter.tryAcquire(roster, host, byteCount, nowMs))) {
       return false;
     }
-    nextBusyChunkMs = nowMs + BUSY_CHUNK_INTERVAL_MS * byteCount / StateChunk.SPAN_BYTES;
+    learnerRate.chargeChunk(domain, learnerCostMs, nowMs);
+    if (hasBusyRate) {
+      busyRate.chargeChunk(domain, busyCostMs, nowMs);
+    }
     return true;
   }
 }
