@@ -57,6 +57,13 @@ public final class CheckpointTracker {
   private final OrderLog order;
   private final TreeMap<Long, ObjectState> states = new TreeMap<>();
   private final Map<Integer, Pin> pinsByHost = new HashMap<>();
+
+  /**
+   * By height, the creation time that a new pin gets. It stops advancing once the checkpoint is no
+   * longer listed, or peers could keep a state for ever by replacing their pins.
+   */
+  private final Map<Long, Long> pinStartTimesMs = new HashMap<>();
+
   private final ArrayDeque<Sample> auditSamples = new ArrayDeque<>();
   private @Nullable Checkpoint lastAgreed;
   private @Nullable Checkpoint firstDisputed;
@@ -149,12 +156,15 @@ public final class CheckpointTracker {
       return null;
     }
     Pin pin = pinsByHost.get(host);
+    long startMs =
+        pinStartTimesMs.merge(
+            height, nowMs, (earlierMs, _) -> isListed(height) ? nowMs : earlierMs);
     comparedGroup = null;
     pinsByHost.put(
         host,
         pin != null && pin.height() == height
             ? new Pin(height, pin.createdAtMs(), nowMs, pin.extensionMs())
-            : new Pin(height, nowMs, nowMs, /* extensionMs= */ 0));
+            : new Pin(height, startMs, nowMs, /* extensionMs= */ 0));
     return state;
   }
 
@@ -302,7 +312,8 @@ public final class CheckpointTracker {
     int unlistedCount = 0;
     for (long height : List.copyOf(states.descendingKeySet())) {
       if (height != agreedHeight
-          && !isListedOrPinned(height)
+          && !isListed(height)
+          && !isPinned(height)
           && (height < floorHeight || ++unlistedCount > maxUnlistedCount)) {
         states.remove(height);
         if (!role.hasGroup()) {
@@ -310,16 +321,17 @@ public final class CheckpointTracker {
         }
       }
     }
+    pinStartTimesMs.keySet().retainAll(states.keySet());
   }
 
-  private boolean isListedOrPinned(long height) {
+  private boolean isListed(long height) {
     Group group = role.getGroup();
     for (int index = group.getCheckpointsCount() - 1; index >= 0; index--) {
       if (group.getCheckpoints(index).getHeight() == height) {
         return true;
       }
     }
-    return isPinned(height);
+    return false;
   }
 
   private boolean isPinned(long height) {
