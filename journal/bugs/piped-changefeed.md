@@ -9,7 +9,7 @@
 | `--cursor` names a symbolic link | Each deployment repeated every line | The rename replaced the link | `JsonFiles` writes the target |
 | `--until` in the future | Exit status 0 for an incomplete interval | Nothing compared it with the watermark | Exit status 1 |
 
-The first fix took a socket, which is what Node.js gives a child, for always empty. A model then lost 90 of 100 lines through one. Its send queue is now read with `SIOCOUTQ` (`linesThatASocketsReaderHadNotReadAreRepeated`).
+The first fix took a socket, which is what Node.js gives a child, for always empty. A model then lost 90 of 100 lines through one. Its send queue is now read with `SIOCOUTQ` (`linesThatASocketsReaderHadNotReadAreRepeated`). Another model lost all 100 lines through a TCP socket, whose queue empties when the peer's kernel acknowledges. `--cursor` is now refused there (`aCursorIsRefusedWithANetworkSocket`). Waiting for the peer's orderly close was rejected: it covers only the end of a run.
 
 **Options for the pipe,** compared on paper.
 

@@ -89,6 +89,22 @@ class ConsumerFaultIT {
   }
 
   @Test
+  void aCursorIsRefusedWithANetworkSocket() throws Exception {
+    Path cursor = createCursor();
+    registerPrescriptions(10);
+    String parent =
+        """
+        import socket, subprocess, sys
+        server = socket.create_server(("127.0.0.1", 0))
+        sys.exit(subprocess.call(sys.argv[1:], stdout=socket.create_connection(server.getsockname())))
+        """;
+    Process failed = startCommand("changefeed --cursor " + cursor, "python3", "-c", parent);
+
+    assertThat(awaitExit(failed)).isEqualTo(2);
+    assertThat(readChanges(cursor)).hasSize(10);
+  }
+
+  @Test
   void sigtermRepeatsNoLineForASlowReader() throws Exception {
     Path cursor = createCursor();
     registerPrescriptions(3_000);

@@ -20,14 +20,24 @@ final class StandardOutputPipe implements PipeSink.Pipe {
       Libc.findFunction("poll", ADDRESS, JAVA_LONG, JAVA_INT).orElseThrow();
   private static final MethodHandle IOCTL =
       Libc.findFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS).orElseThrow();
+  private static final MethodHandle GET_SOCKET_OPTION =
+      Libc.findFunction("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS).orElseThrow();
   private static final long SIOCOUTQ = 0x5411;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_DOMAIN = 39;
+  private static final int AF_UNIX = 1;
 
   /** Its {@code available} is FIONREAD, which Linux answers on both ends of a pipe. */
   private final FileInputStream unreadBytes = new FileInputStream(FileDescriptor.out);
 
   private final boolean isSocket;
 
-  StandardOutputPipe(boolean isSocket) {
+  /** The send queue of a network socket omits what waits in the peer's kernel. */
+  StandardOutputPipe(boolean isSocket) throws IOException {
+    if (isSocket && readSocketDomain() != AF_UNIX) {
+      throw new IllegalArgumentException(
+          "--cursor needs a file, a pipe or a Unix socket as standard output, because a network socket does not show what its reader has taken");
+    }
     this.isSocket = isSocket;
   }
 
@@ -45,6 +55,18 @@ final class StandardOutputPipe implements PipeSink.Pipe {
       return (int) POLL.invokeExact(request, 1L, timeoutMs) > 0;
     } catch (Throwable e) {
       throw new IOException("cannot poll standard output", e);
+    }
+  }
+
+  private static int readSocketDomain() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment domain = arena.allocateFrom(JAVA_INT, -1);
+      MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
+      int _ =
+          (int) GET_SOCKET_OPTION.invokeExact(DESCRIPTOR, SOL_SOCKET, SO_DOMAIN, domain, length);
+      return domain.get(JAVA_INT, 0);
+    } catch (Throwable e) {
+      throw new IOException("cannot read the socket type of standard output", e);
     }
   }
 
