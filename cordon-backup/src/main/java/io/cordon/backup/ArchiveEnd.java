@@ -12,6 +12,7 @@ import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,8 +28,45 @@ record ArchiveEnd(long segmentCount, CertifiedSnapshot snapshot, Map<Integer, He
 
   static ArchiveEnd verifyManifest(
       ArchiveFiles files, List<Integer> objects, boolean allowsOldCertificates) throws IOException {
-    ArchiveManifest manifest = files.readManifest();
-    Path file = files.getManifestFile();
+    return verifyFile(files, files.getManifestFile(), objects, allowsOldCertificates);
+  }
+
+  /**
+   * Returns the first copy of this manifest that is complete up to {@code untilMs}, or else this. A
+   * restore that ends there needs no later segment, so those can be damaged.
+   */
+  ArchiveEnd findEarliestEnd(ArchiveFiles files, long untilMs, boolean allowsOldCertificates)
+      throws IOException {
+    List<Path> copies = new ArrayList<>(files.listManifestCopies());
+    ArchiveEnd earliest = this;
+    int low = 0;
+    int high = copies.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      ArchiveEnd copy;
+      try {
+        copy =
+            verifyFile(
+                files, copies.get(middle), List.copyOf(heads.keySet()), allowsOldCertificates);
+      } catch (InvalidFileException _) {
+        copies.remove(middle);
+        high--;
+        continue;
+      }
+      if (copy.getCompleteUntilMs() < untilMs) {
+        low = middle + 1;
+      } else {
+        earliest = copy.segmentCount < earliest.segmentCount ? copy : earliest;
+        high = middle;
+      }
+    }
+    return earliest;
+  }
+
+  private static ArchiveEnd verifyFile(
+      ArchiveFiles files, Path file, List<Integer> objects, boolean allowsOldCertificates)
+      throws IOException {
+    ArchiveManifest manifest = files.readManifest(file);
     CertifiedSnapshot snapshot =
         new ProofDecoder(files.cluster())
             .decodeFile(file, manifest.getStateProof(), allowsOldCertificates);

@@ -115,7 +115,20 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
   }
 
   ArchiveManifest readManifest() throws IOException {
-    Path file = getManifestFile();
+    return readManifest(getManifestFile());
+  }
+
+  /** Returns the copies of the manifest, oldest first. */
+  List<Path> listManifestCopies() throws IOException {
+    try (Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
+      return files
+          .filter(file -> String.valueOf(file.getFileName()).matches("[0-9]{10}\\.manifest"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  ArchiveManifest readManifest(Path file) throws IOException {
     ArchiveManifest.Builder manifest = ArchiveManifest.newBuilder();
     readMessages(
         file,

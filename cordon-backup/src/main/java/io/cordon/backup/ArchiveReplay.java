@@ -37,6 +37,7 @@ public final class ArchiveReplay implements RestoreSource {
 
   private final BackupDirectory backups;
   private final ArchiveFiles files;
+  private final CertifiedSnapshot lastSnapshot;
   private final ArchiveEnd end;
   private final OptionalLong untilMs;
   private final ServiceCatalog catalog;
@@ -60,7 +61,12 @@ public final class ArchiveReplay implements RestoreSource {
     this.catalog = catalog;
     this.progress = progress;
     files = new ArchiveFiles(backups.cluster(), archiveDirectory);
-    end = ArchiveEnd.verifyManifest(files, objects, backups.allowsOldCertificates());
+    ArchiveEnd last = ArchiveEnd.verifyManifest(files, objects, backups.allowsOldCertificates());
+    lastSnapshot = last.snapshot();
+    end =
+        untilMs.isPresent()
+            ? last.findEarliestEnd(files, untilMs.getAsLong(), backups.allowsOldCertificates())
+            : last;
     if (untilMs.isPresent()) {
       checkTime(untilMs.getAsLong());
     }
@@ -92,7 +98,7 @@ public final class ArchiveReplay implements RestoreSource {
   @Override
   public Configuration readConfiguration() throws IOException {
     Configuration saved = new Configuration(backups.readNewestSnapshot());
-    Configuration archived = new Configuration(end.snapshot());
+    Configuration archived = new Configuration(lastSnapshot);
     Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
     long limitMs = untilMs.orElse(Long.MAX_VALUE);
     Configuration base = newest;

@@ -18,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.DeflaterOutputStream;
@@ -114,6 +115,35 @@ class ArchiveConfigurationIT {
     runCommand(0, "archive GENESIS --output @archive");
 
     assertThat(countRestoredEntries("restored", purgeTime)).as("restored entries").isZero();
+  }
+
+  @Test
+  void aRestoreToATimeBeforeADamagedSegmentKeepsLaterRevocations() throws IOException {
+    runCommand(0, "backup GENESIS --output @backup");
+    registerPrescription("clients/client-0000.key", "RX-1", 86_400_000);
+    Instant intactTime = fetchLogTime();
+    runCommand(0, "archive GENESIS --output @archive");
+    // The writer makes such a copy after every 100th segment.
+    String pathFormat = "archive/0000000/%010d.%s";
+    long intactCount = readManifest().getSegmentCount();
+    Files.copy(
+        directory.resolve("archive/manifest"),
+        directory.resolve(pathFormat.formatted(intactCount, "manifest")));
+    registerPrescription("clients/client-0000.key", "RX-2", 86_400_000);
+    Instant damagedTime = fetchLogTime();
+    cluster.applyChange("revoke_client: client-0000");
+    runCommand(0, "archive GENESIS --output @archive");
+    for (String suffix : List.of("changes", "manifest")) {
+      Files.writeString(directory.resolve(pathFormat.formatted(intactCount + 1, suffix)), "damage");
+    }
+
+    runCommand(
+        2,
+        "restore cluster GENESIS --backup @backup --archive @archive --output @refused --until "
+            + damagedTime
+            + SHAPE);
+    assertThat(countRestoredEntries("restored", intactTime)).isOne();
+    assertThat(readGenesis("restored").getClients(0).getRevoked()).isTrue();
   }
 
   @Test
