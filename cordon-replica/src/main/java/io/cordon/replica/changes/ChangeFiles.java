@@ -35,8 +35,8 @@ final class ChangeFiles {
    */
   private static final int MIN_FILE_COUNT = 16;
 
-  /** To stay within its capacity, the host may delete the blocks up to {@code evictionTimeMs}. */
-  record Usage(long fileBytes, long evictionTimeMs) {}
+  /** To stay within its capacity, this process has deleted blocks up to {@code evictionTimeMs}. */
+  record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
 
   /** A block, and where it was found. */
   private record Match(
@@ -54,6 +54,7 @@ final class ChangeFiles {
   private final Output copiedOutput = new Output();
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
+  private long evictionTimeMs;
 
   ChangeFiles(ChangeDisk disk) {
     this.disk = disk;
@@ -98,7 +99,12 @@ final class ChangeFiles {
   Usage maintainFiles(long logTimeMs, long uptimeMs) throws IOException {
     try (StoreFiles store = openStore()) {
       files.forEach(this::tryLoadFile);
+      long previousCapacityBytes = capacityBytes;
       capacityBytes = disk.getCapacityBytes();
+      // An enlarged disk has room for deleted blocks. The size of a pooled one varies slightly.
+      if (capacityBytes - previousCapacityBytes > capacityBytes / MIN_FILE_COUNT) {
+        evictionTimeMs = 0;
+      }
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       for (ChangeFile file : List.copyOf(files)) {
         long ageMs = file.isLoaded() ? logTimeMs - file.getNewestTimeMs() : uptimeMs;
@@ -107,11 +113,15 @@ final class ChangeFiles {
         }
       }
       while (countBytes() > capacityBytes) {
+        ChangeFile oldest = files.getFirst();
         LOG.warn(
             "Deleting the change file {} within its retention: the history exceeds {} bytes",
-            files.getFirst().getName(),
+            oldest.getName(),
             capacityBytes);
-        deleteFile(store, files.getFirst());
+        deleteFile(store, oldest);
+        if (oldest.isLoaded()) {
+          evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
+        }
       }
       for (ChangeFile file : files) {
         if (!file.equals(executedOutput.openFile) && !file.equals(copiedOutput.openFile)) {
@@ -255,16 +265,7 @@ final class ChangeFiles {
 
   private Usage measureUsage() {
     long byteCount = countBytes();
-    boolean isNearCapacity = byteCount >= capacityBytes - capacityBytes / MIN_FILE_COUNT * 2;
-    return new Usage(
-        byteCount,
-        isNearCapacity
-            ? files.stream()
-                .filter(ChangeFile::isLoaded)
-                .mapToLong(ChangeFile::getNewestTimeMs)
-                .min()
-                .orElse(0)
-            : 0);
+    return new Usage(byteCount, byteCount > capacityBytes, evictionTimeMs);
   }
 
   private long countBytes() {

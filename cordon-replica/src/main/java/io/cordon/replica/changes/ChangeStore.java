@@ -49,7 +49,7 @@ final class ChangeStore {
   private boolean writeScheduled;
   private boolean writeRunning;
   private boolean writeFailed;
-  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, 0);
+  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, /* exceedsCapacity= */ false, 0);
   private long nextWarningMs = Long.MIN_VALUE;
 
   ChangeStore(Environment environment, LongSupplier logTimeMs) {
@@ -106,8 +106,11 @@ final class ChangeStore {
     return writeFailed;
   }
 
+  /** Above the capacity, copying waits until the maintenance has chosen the blocks to delete. */
   boolean acceptsCopies() {
-    return !writeFailed && collecting.getByteCount() < EARLY_WRITE_BYTES;
+    return !writeFailed
+        && !usage.exceedsCapacity()
+        && collecting.getByteCount() < EARLY_WRITE_BYTES;
   }
 
   /** Returns whether a block of {@code object} that no replay computes is only in memory. */

@@ -256,6 +256,50 @@ class ChangeStoreTest {
   }
 
   @Test
+  void aCopiedHistoryExpiresOnlyAfterItHasExceededTheCapacity() {
+    disk.capacityBytes = 200_000;
+    logTimeMs = 100_000;
+    int sequence = 10_000;
+    for (; disk.files.countBytes() < 190_000; sequence -= 20) {
+      copyBlocks(sequence - 20, sequence);
+    }
+    cluster.runForMs(11_000);
+
+    assertThat(disk.files.countBytes()).isLessThanOrEqualTo(disk.capacityBytes);
+    assertThat(store.getExpiryTimeMs()).isNotPositive();
+    assertThat(store.acceptsCopies()).isTrue();
+
+    copyBlocks(sequence - 400, sequence);
+    cluster.runForMs(11_000);
+
+    assertThat(store.getExpiryTimeMs()).isBetween(10L * (sequence - 400), 10L * (sequence + 200));
+    assertServes(chain, 10_000, (int) store.getExpiryTimeMs() / 10);
+    assertThat(store.acceptsCopies()).isTrue();
+  }
+
+  @Test
+  void copyingPausesAboveTheCapacity() {
+    disk.capacityBytes = 20_000;
+
+    copyBlocks(9_000, 10_000);
+
+    assertThat(store.acceptsCopies()).isFalse();
+  }
+
+  @Test
+  void aLargerCapacityMakesDeletedBlocksRetainedAgain() {
+    disk.capacityBytes = 20_000;
+    writeBlocks(chain, 0, 1_000);
+    cluster.runForMs(11_000);
+    assertThat(store.getExpiryTimeMs()).isPositive();
+
+    disk.capacityBytes = 200_000;
+    cluster.runForMs(11_000);
+
+    assertThat(store.getExpiryTimeMs()).isNotPositive();
+  }
+
+  @Test
   void theLargestReplyFitsInAFrameBetweenHosts() {
     int largestBlockBytes =
         Limits.MAX_BATCH_REQUESTS * (Limits.MAX_RESULT_PAYLOAD_BYTES + 64)
@@ -282,6 +326,14 @@ class ChangeStoreTest {
         .subList(afterSequence, lastSequence)
         .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ true));
     logTimeMs = Math.max(logTimeMs, 10L * lastSequence);
+  }
+
+  private void copyBlocks(int afterSequence, int lastSequence) {
+    chain
+        .getBlocks()
+        .subList(afterSequence, lastSequence)
+        .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+    cluster.runForMs(1_100);
   }
 
   private void writeBlocks(TestChain source, int afterSequence, int lastSequence) {

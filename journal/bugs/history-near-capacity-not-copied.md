@@ -1,0 +1,13 @@
+# A new disk did not copy a change history that nearly filled its share
+
+**Found by** a model that replaced four disks by the runbook, with histories at 98% of their share. Each new disk stopped at 88% and reported the history complete. Afterwards `changefeed` printed 0 of 7,835 changes, and no host had logged a warning.
+
+**Cause.** From 7/8 of the capacity on, the host predicted its next deletion, and treated the blocks up to the oldest file's newest one as expired. A host copies backwards, so that file was the one that it was writing.
+
+**Fix.** Blocks count as expired only after a file with such blocks was deleted, which logs a warning. Copying pauses above the capacity until the maintenance has run, and an enlarged disk forgets the deletions.
+
+**Test.** `ChangeStoreTest.aCopiedHistoryExpiresOnlyAfterItHasExceededTheCapacity`, `copyingPausesAboveTheCapacity` and `aLargerCapacityMakesDeletedBlocksRetainedAgain` fail without the fix. With the fix, the finder's script passed in one run: every new disk reached 98%, and the feed had all 7,835 changes.
+
+**Cost.** The time of the last deletion is not stored. After a restart at the capacity, a host asks the others once more for the blocks that it has deleted, until its next deletion.
+
+**What remains.** Files are deleted whole. If a host's objects arrive one after another and exceed its capacity, every copied file can have a recent block. The first deletion then makes recent blocks count as expired. This was read, and not reproduced.
