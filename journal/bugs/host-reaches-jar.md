@@ -45,7 +45,7 @@ With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin
 ## What remains
 
 - A build of JDK 25 that changes a method's result, an exception's message, locale data or how often it calls the jar's code. The two tested builds have equal locale data.
-- The host's `java.security` file, which can disable an algorithm.
+- The [files of the JDK itself](host-reaches-files.md#what-remains).
 - The monotonic clock, through the remaining time that a timed wait returns. Waits would not end with a constant.
 - The name of a proxy class, and state in the JVM, which are rules.
 

@@ -13,4 +13,4 @@ Starting the process with `LC_ALL=C.UTF-8` was not built: a host can lack that l
 
 ## What remains
 
-`Path.toRealPath` reads files, which the rules forbid, but it is not refused. Releases of the JDK other than 25 do not get this patch.
+Releases of the JDK other than 25 do not get this patch.

@@ -56,7 +56,7 @@ A review proposed to wait for a checkpoint before the upgrade. That failed: five
 
 A replay can still differ in these cases, in which a restart of the earlier release could differ too. A restore of the upgrade's backup replays nothing.
 
-- The result's content came from a cache that was filled before the copy's snapshot. Nothing recorded that content.
+- The result's content came from a cache that was filled before the copy's snapshot. Nothing recorded that content, and the header has only a hash of the result, so no search can find it.
 - The copy has signed nothing for the height, as learners and copies of 0.2.0 have not.
 - Two calls of one batch differ, and not both need more steps. Or the search exceeds 16,384 calls.
 

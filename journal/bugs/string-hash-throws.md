@@ -5,13 +5,19 @@
 **Cause.** The patched `Class.hashCode` hashes a name while the JVM starts. That initializes `ArraysSupport` before `System` has published its `JavaLangAccess`, so the field `JLA` stays null. The optimizing compiler's intrinsic does not read that field.
 
 **Fix.** `JdkPatch.bypassAccessField` makes each use fetch the object. Hashing the name with a loop was not built, because it would lose the cached hash at each lookup of a class.
-Heights of 0.4.0 replay without the fix, so that their rejections remain.
 
 **Test.** `ServiceIsolationTest.aStringOutsideLatin1HasItsSpecifiedHash`, under each containment version.
 
 **Cost.** One static call for each character, until the code is optimized. Not timed.
 
-## What remains
+## Replays of 0.4.0
 
-If optimized code of 0.4.0 hashed such a string in a confirmed request, a replay that is not yet optimized throws instead. The backup of the upgrade restores without a replay.
-`ServiceCacheEvidenceTest.aReplayFindsASignedResultThatNeededAnOptimizedStringHash` is an expected failure. No fix was tried.
+A request that optimized code had confirmed was rejected by a replay, which lost access to its writes. The reverse could happen too, once the replay's JVM was warm.
+
+That process now has no intrinsic for the hash, and each call's `ReplayMode` decides whether it throws. By default it does. If that contradicts the signed header, `LegacyReplay` lets it work in all calls,
+in all calls from each index on, and in each call alone.
+
+**Tests.** In `ServiceCacheEvidenceTest`: `aReplayFindsASignedResultThatNeededAnOptimizedStringHash`, which was an expected failure, `aReplayFindsABatchDuringWhichTheStringHashWasOptimized`
+and `aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt`. Today's process stands in for the optimized code; no real 0.4.0 was run.
+
+**What remains.** A batch in which one call site was optimized and another was not, unless one of those patterns matches it. A copy that signed nothing replays the rejection.

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
+import io.cordon.api.ServiceContext;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.evidence.WrongExecutionBuilder;
 import io.cordon.execution.BatchExecutor;
+import io.cordon.execution.CachingService;
+import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.RequestAuthenticator;
@@ -285,9 +288,6 @@ class ServiceCacheEvidenceTest {
 
   /** Today's process stands in for the optimized code of 0.4.0, in which the hash did not throw. */
   @Test
-  @ExpectedFailure(
-      reason = "In 0.4.0, the compiler decided whether the hash of a string outside Latin-1 threw",
-      messagePattern = "(?s)status of the replay.*EXECUTED.*SERVICE_FAILED")
   void aReplayFindsASignedResultThatNeededAnOptimizedStringHash() throws IOException {
     containmentVersion = 2;
     installJar(
@@ -307,6 +307,65 @@ class ServiceCacheEvidenceTest {
     assertThat(step.executeBatch(ObjectState.EMPTY).results().getFirst().getStatus())
         .as("status of the replay")
         .isEqualTo(RESULT_STATUS_EXECUTED);
+  }
+
+  /** Under 0.4.0, the hash threw until the JVM compiled it, here after the batch's first call. */
+  @Test
+  void aReplayFindsABatchDuringWhichTheStringHashWasOptimized() throws IOException {
+    containmentVersion = 2;
+    ruleSet = RuleSet.RELEASE_0_4;
+    installJar(
+        """
+        static long computeStep(byte[] name) {
+          try { return new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode(); } catch (NullPointerException e) { return 0; }
+        }
+        """);
+    ServiceCatalog host = new ServiceCatalog(directory);
+    ExecutionInput input = createInput("a€", "b€", "c€");
+    Service service = host.findService(version, input.entry(), input.batch()).orElseThrow();
+    Service optimized = host.findService(version).orElseThrow();
+    Service signer =
+        new Service() {
+          @Override
+          public String getName() {
+            return "counter";
+          }
+
+          @Override
+          public byte[] execute(ServiceContext context, byte[] payload) {
+            return (payload[0] == 'a' ? service : optimized).execute(context, payload);
+          }
+        };
+    ExecutedBatch signed =
+        new Step(input, signer, executor, _ -> false).executeBatch(ObjectState.EMPTY);
+    assertThat(listCounts(signed)).containsExactly(0L, 11_402L, 11_433L);
+
+    Step step = new Step(input, service, executor, header -> !header.equals(signed.header()));
+    assertThat(step.executeBatch(ObjectState.EMPTY).header()).isEqualTo(signed.header());
+  }
+
+  @Test
+  void aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt() throws IOException {
+    containmentVersion = 2;
+    ruleSet = RuleSet.RELEASE_0_4;
+    installJar(
+        """
+        static long computeStep(byte[] name) {
+          long sum = 0;
+          for (int i = 0; i < 500_000; i++) sum += new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode();
+          return sum;
+        }
+        """);
+    ServiceCatalog host = new ServiceCatalog(directory);
+    ExecutionInput input = createInput("Wałęsa");
+    Service service = host.findService(version, input.entry(), input.batch()).orElseThrow();
+    Service optimized = ((CachingService) service).selectMode(ReplayMode.OPTIMIZED_STRING_HASH);
+    for (int round = 0; round < 10; round++) {
+      new Step(input, optimized, executor, _ -> false).executeBatch(ObjectState.EMPTY);
+    }
+
+    assertThat(executeBatch(host, input).results().getFirst().getStatus())
+        .isEqualTo(RESULT_STATUS_SERVICE_FAILED);
   }
 
   @Test

@@ -10,12 +10,15 @@ import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +44,10 @@ class ServiceHostIndependenceTest {
       directory  | java.nio.file.Path.of("/usr").toUri()
       console    | System.console() + " " + CONSOLE
       streams    | System.out.charset() + " " + System.err.charset() + " " + System.getProperty("native.encoding")
+      resource   | String.class.getResource("Class.class") + " " + String.class.getResourceAsStream("String.class") + " " + Service.class.getResource("Service.class") + " " + ClassLoader.getSystemResources("io/cordon/api/Service.class").hasMoreElements()
+      jdkData    | Character.getName(0x20ac) + Normalizer.normalize("\\u00fc", Normalizer.Form.NFD).length() + java.nio.charset.Charset.isSupported("unknown") + BreakIterator.getWordInstance().first() + java.net.URLConnection.guessContentTypeFromName("a.txt")
+      alignment  | { var buffer = ByteBuffer.allocateDirect(1 << 17).slice(3, 100_000); return buffer.alignedSlice(1 << 16).capacity() + " " + buffer.alignmentOffset(2, 1 << 20); }
+      security   | java.security.Security.getProviders().length + " " + java.security.KeyStore.getDefaultType() + " " + javax.crypto.Cipher.getMaxAllowedKeyLength("AES")
       lambda     | ((Runnable) () -> {}).toString()
       nan        | ByteBuffer.allocate(12).putDouble(Math.rint(zero / zero)).putFloat(-((float) zero / 0)).flip().hashCode()
       nanSign    | Math.copySign(1, zero / zero) + " " + Math.copySign(1, -(zero / zero)) + " " + Float.floatToFloat16((float) zero / 0)
@@ -58,6 +65,10 @@ class ServiceHostIndependenceTest {
       givenIv    | { var cipher = javax.crypto.Cipher.getInstance("AES/GCM/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[32], "AES"), new javax.crypto.spec.GCMParameterSpec(128, new byte[12])); return Arrays.hashCode(cipher.doFinal()); }
       cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
       deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
+      scanner    | new Scanner(java.nio.file.Path.of(HOST_FILE)).next()
+      stream     | new Scanner(java.nio.file.Path.of(HOST_FILE).toFile()).next()
+      realPath   | java.nio.file.Path.of(".").toRealPath()
+      entity     | javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse("file:" + HOST_FILE).getDocumentElement().getTextContent()
       segment    | java.lang.foreign.MemorySegment.ofArray(new double[1]).byteSize()
       """;
 
@@ -113,10 +124,15 @@ class ServiceHostIndependenceTest {
                 try { return evaluate(new String(payload)); } catch (Exception e) { throw new IllegalStateException(e); }
               }
               static Object evaluate(String name, double zero) throws Exception { return switch (name) { %s default -> null; }; }
+              static final String HOST_FILE = "%s";
               %s %s
             }
             """
-                .formatted(cases, methods, DECLARATIONS));
+                .formatted(
+                    cases,
+                    Files.writeString(directory.resolve("host.xml"), "<a>b</a>"),
+                    methods,
+                    DECLARATIONS));
     service = ServiceJar.openJar(jar).getService();
   }
 
@@ -154,6 +170,9 @@ class ServiceHostIndependenceTest {
       directory | file:///usr
       console   | null null
       streams   | UTF-8 UTF-8 UTF-8
+      resource  | null null null false
+      alignment | 0 5
+      security  | 12 pkcs12 2147483647
       rotation  | 0
       zone      | -07:00 -25200000 [2026a]
       finalizer | 0
@@ -170,7 +189,8 @@ class ServiceHostIndependenceTest {
     assertThat(evaluateAll(service).entrySet())
         .filteredOn(result -> result.getValue().startsWith("RESULT_STATUS"))
         .extracting(Map.Entry::getKey)
-        .containsExactly("cipher", "deflater", "segment");
+        .containsExactly(
+            "cipher", "deflater", "scanner", "stream", "realPath", "entity", "segment");
   }
 
   @ParameterizedTest
@@ -190,11 +210,16 @@ class ServiceHostIndependenceTest {
     Service olderService = ServiceJar.openJar(jar).getService(2);
     assertThat(evaluate(olderService, "deflater 1")).isEqualTo("1");
     assertThat(evaluate(olderService, "segment 1")).isEqualTo("8");
+    assertThat(evaluate(olderService, "scanner 1")).isEqualTo("<a>b</a>");
+    assertThat(evaluate(olderService, "resource 1")).doesNotContain("null").endsWith("true");
   }
 
   private static Map<String, String> runOtherHost() throws Exception {
-    String javaHome =
-        System.getenv().getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString());
+    Path javaHome =
+        createRestrictedJdk(
+            Path.of(
+                System.getenv()
+                    .getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString())));
     List<String> command =
         new ArrayList<>(List.of(javaHome + "/bin/java", "-XX:TieredStopAtLevel=1"));
     command.add("-D" + RemoteService.INTERPRETER_PROPERTY + "=true");
@@ -223,6 +248,29 @@ class ServiceHostIndependenceTest {
       }
     }
     return results;
+  }
+
+  /** Returns a JDK with another {@code java.security}. A JVM finds its home by its own files. */
+  private static Path createRestrictedJdk(Path source) throws IOException {
+    Path target = directory.resolve("jdk");
+    for (String name : List.of("bin", "conf", "lib")) {
+      try (Stream<Path> files = Files.walk(source.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Path copy = target.resolve(source.relativize(file));
+          Files.createDirectories(copy.getParent());
+          if (file.getFileName().toString().matches("java|java.security|lib(jli|jvm).so")) {
+            Files.copy(file, copy);
+          } else {
+            Files.createSymbolicLink(copy, file);
+          }
+        }
+      }
+    }
+    Files.writeString(
+        target.resolve("conf/security/java.security"),
+        "\nsecurity.provider.12=\nkeystore.type=jks\ncrypto.policy=limited\n",
+        StandardOpenOption.APPEND);
+    return target;
   }
 
   private static Map<String, String> evaluateAll(Service probe) {

@@ -22,9 +22,20 @@ public interface CachingService extends Service {
   byte[] executeWithRetry(
       ServiceContext context, byte[] payload, Predicate<RuntimeException> prepareRetry);
 
-  /** Returns a view of this service whose calls may take more steps, for {@link LegacyReplay}. */
-  default CachingService raiseStepLimit() {
+  /** Returns a view of this service whose calls run in {@code mode}, for {@link LegacyReplay}. */
+  default CachingService selectMode(ReplayMode mode) {
     return this;
+  }
+
+  /** What the JVM of an earlier release can have done in a call that a replay does not. */
+  enum ReplayMode {
+    DEFAULT,
+
+    /** Filled caches saved steps. */
+    RAISED_STEP_LIMIT,
+
+    /** In release 0.4.0, the hash of a string outside Latin-1 threw except in optimized code. */
+    OPTIMIZED_STRING_HASH
   }
 
   /**

@@ -23,7 +23,8 @@ public final class LegacyReplay {
     UNCHANGED,
     RAISED_STEP_LIMIT,
     STEP_LIMIT_EXCEEDED,
-    DEPTH_LIMIT_EXCEEDED
+    DEPTH_LIMIT_EXCEEDED,
+    OPTIMIZED_STRING_HASH
   }
 
   private final Service service;
@@ -51,6 +52,9 @@ public final class LegacyReplay {
     if (contradictsSignature.test(executed.header())) {
       executed = executeVariants(_ -> Variant.RAISED_STEP_LIMIT);
     }
+    if (contradictsSignature.test(executed.header())) {
+      executed = optimizeStringHash(firstReplay);
+    }
     Variant[] variants = Variant.values();
     for (int variantIndex = 1; variantIndex < variants.length; variantIndex++) {
       Variant variant = variants[variantIndex];
@@ -60,6 +64,19 @@ public final class LegacyReplay {
       }
     }
     return contradictsSignature.test(executed.header()) ? firstReplay : executed;
+  }
+
+  /** The JVM can have optimized the hash before any call, if it changes this batch at all. */
+  private ExecutedBatch optimizeStringHash(ExecutedBatch firstReplay) {
+    ExecutedBatch executed = executeVariants(_ -> Variant.OPTIMIZED_STRING_HASH);
+    int callCount = executed.header().equals(firstReplay.header()) ? 0 : executed.results().size();
+    for (int index = 1; index < callCount && canContinue(executed); index++) {
+      int firstIndex = index;
+      executed =
+          executeVariants(
+              call -> call < firstIndex ? Variant.UNCHANGED : Variant.OPTIMIZED_STRING_HASH);
+    }
+    return executed;
   }
 
   private boolean canContinue(ExecutedBatch executed) {
@@ -104,8 +121,13 @@ public final class LegacyReplay {
       if (!(service instanceof CachingService jarService)) {
         return service.execute(context, payload);
       }
-      return (variant == Variant.RAISED_STEP_LIMIT ? jarService.raiseStepLimit() : jarService)
-          .executeWithRetry(context, payload, prepareRetry);
+      ReplayMode mode =
+          switch (variant) {
+            case RAISED_STEP_LIMIT -> ReplayMode.RAISED_STEP_LIMIT;
+            case OPTIMIZED_STRING_HASH -> ReplayMode.OPTIMIZED_STRING_HASH;
+            default -> ReplayMode.DEFAULT;
+          };
+      return jarService.selectMode(mode).executeWithRetry(context, payload, prepareRetry);
     }
 
     /** Each of these failures has a fixed charge, wherever the call was when it occurred. */

@@ -234,11 +234,16 @@ public final class CallMeter {
     throw new ForbiddenCallException(method);
   }
 
-  /** Precedes the use of entropy or of the host's libraries inside the JDK. */
+  /** Precedes the use of entropy, or of the host's files or libraries, inside the JDK. */
   public static void refuseJdkCall(String description) {
-    if (getContainmentVersion() > 2) {
+    if (refusesHostAccess()) {
       refuseCall(description);
     }
+  }
+
+  /** Returns whether the current call must not read the host through the JDK's own code. */
+  public static boolean refusesHostAccess() {
+    return getContainmentVersion() > 2;
   }
 
   /** Follows a handler inside the JDK that has caught {@code thrown}. */

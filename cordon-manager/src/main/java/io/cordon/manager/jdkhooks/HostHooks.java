@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Proxy;
+import java.nio.Buffer;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -30,6 +31,11 @@ public final class HostHooks {
 
   /** The blinding of an RSA operation does not change its result. */
   private static final class BlindingRandom extends SecureRandom {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Its stack trace is not filtered. */
+  private static final class CompleteTrace extends Exception {
     private static final long serialVersionUID = 1;
   }
 
@@ -85,7 +91,10 @@ public final class HostHooks {
    * Returns the jar's frames, followed by constant frames. Index 0 of {@code Thread.getStackTrace}
    * remains that method, as on every JVM.
    */
-  public static StackTraceElement[] selectJarFrames(StackTraceElement[] frames) {
+  public static StackTraceElement[] selectJarFrames(StackTraceElement[] frames, Throwable owner) {
+    if (owner instanceof CompleteTrace) {
+      return frames;
+    }
     int count = 0;
     if (frames.length > 0
         && frames[0].getClassName().equals("java.lang.Thread")
@@ -108,8 +117,12 @@ public final class HostHooks {
     return selectedFrames;
   }
 
+  static StackTraceElement[] listAllFrames() {
+    return new CompleteTrace().getStackTrace();
+  }
+
   /** Only a jar's classes have neither a module nor a named class loader. */
-  private static boolean isJarFrame(StackTraceElement frame) {
+  static boolean isJarFrame(StackTraceElement frame) {
     return frame.getModuleName() == null
         && frame.getClassLoaderName() == null
         && (frame.getFileName() != null || !frame.getClassName().contains("$Proxy"));
@@ -141,6 +154,11 @@ public final class HostHooks {
   /** {@code Path.toUri} appends a slash if {@code hostMode} is that of a directory. */
   public static int replaceFileMode(int hostMode) {
     return Thread.currentThread() instanceof ServiceThread ? 0 : hostMode;
+  }
+
+  /** Returns the buffer that has allocated the memory of {@code buffer}. */
+  public static Buffer selectOwner(@Nullable Object attachment, Buffer buffer) {
+    return attachment instanceof Buffer owner ? owner : buffer;
   }
 
   public static InputStream replaceZoneData(InputStream hostData) throws IOException {

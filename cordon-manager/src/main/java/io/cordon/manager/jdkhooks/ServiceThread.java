@@ -14,6 +14,7 @@ public final class ServiceThread extends Thread {
 
   private final List<@Nullable Object> referents = new ArrayList<>();
   private long timeMs = DEFAULT_TIME_MS;
+  private boolean isStringHashOptimized;
   ZlibHooks.@Nullable Listener zlibListener;
 
   public ServiceThread(Runnable task, long stackBytes) {
@@ -34,6 +35,19 @@ public final class ServiceThread extends Thread {
     if (currentThread() instanceof ServiceThread thread) {
       thread.referents.clear();
     }
+  }
+
+  public static void setStringHashOptimized(boolean isOptimized) {
+    if (currentThread() instanceof ServiceThread thread) {
+      thread.isStringHashOptimized = isOptimized;
+    }
+  }
+
+  /** In a replay of release 0.4.0, returns the null that only optimized code did not read. */
+  public static @Nullable Object filterStringAccess(Object access) {
+    return currentThread() instanceof ServiceThread thread && !thread.isStringHashOptimized
+        ? null
+        : access;
   }
 
   /** Replaces the wall clock in the JDK's code. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cordon.execution.CachingService.LimitExceededException;
+import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.manager.containment.MeteredService;
 import io.cordon.manager.containment.ServiceThreads;
 import io.cordon.manager.jdkhooks.ServiceThread;
@@ -132,17 +133,23 @@ final class CallHandler {
 
   private Supplier<Encoder> readExecution() throws IOException {
     byte[] payload = connection.readBytes();
-    boolean raisesStepLimit = connection.input.readBoolean();
+    ReplayMode mode = ReplayMode.values()[connection.input.readByte()];
     RemoteContext context = new RemoteContext(connection, service.getContainmentVersion());
     return () -> {
       try {
         ServiceThread.setTimeMs(context.getLogTimeMs());
+        ServiceThread.setStringHashOptimized(mode == ReplayMode.OPTIMIZED_STRING_HASH);
         byte[] result =
             service.executeRequest(
-                context, payload, raisesStepLimit, context::recordSteps, context::prepareRetry);
+                context,
+                payload,
+                mode == ReplayMode.RAISED_STEP_LIMIT,
+                context::recordSteps,
+                context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);
+        ServiceThread.setStringHashOptimized(false);
         context.finishRequest();
       }
     };

@@ -2,6 +2,7 @@ package io.cordon.manager.serviceprocess;
 
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.BudgetedContext;
+import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.manager.serviceprocess.Connection.Encoder;
 import java.io.IOException;
 import java.util.Optional;
@@ -14,10 +15,10 @@ record ContextDispatcher(
   private static final Encoder NO_FIELDS = () -> {};
 
   /** Sends the request, and returns the type of the message that ends it. */
-  MessageType executeRequest(byte[] payload, boolean raisesStepLimit) throws IOException {
+  MessageType executeRequest(byte[] payload, ReplayMode mode) throws IOException {
     connection.writeType(MessageType.EXECUTE);
     connection.writeBytes(payload);
-    connection.output.writeBoolean(raisesStepLimit);
+    connection.writeConstant(mode);
     connection.output.writeLong(context.getCallerId());
     connection.output.writeLong(context.getLogTimeMs());
     connection.output.writeInt(context.getObjectIndex());

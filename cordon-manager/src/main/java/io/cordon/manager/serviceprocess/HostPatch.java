@@ -14,18 +14,20 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Closes the ways in which the clock, entropy, the compiler and the JDK's data reach a jar through
  * the JDK's own code. It decides results. See journal/bugs/host-reaches-jar.md.
  */
 final class HostPatch {
-  private static final String DATA_DIRECTORY = "io/cordon/manager/jdkhooks/";
+  static final String DATA_DIRECTORY = "io/cordon/manager/jdkhooks/";
 
   private final JdkEditor editor;
 
@@ -41,6 +43,7 @@ final class HostPatch {
     hideForeignFrames();
     replaceData();
     hideFileSystem();
+    hideAddresses();
     reportStoredFailures();
   }
 
@@ -182,9 +185,9 @@ final class HostPatch {
             "of",
             code ->
                 callHook(
-                    code,
+                    code.aload(0),
                     "selectJarFrames",
-                    "([Ljava/lang/StackTraceElement;)[Ljava/lang/StackTraceElement;")));
+                    "([Ljava/lang/StackTraceElement;Ljava/lang/Throwable;)[Ljava/lang/StackTraceElement;")));
     String walker = "java/lang/StackStreamFactory$AbstractStackWalker";
     editor.patchClass(
         walker,
@@ -268,6 +271,38 @@ final class HostPatch {
     editor.patchClass(
         "sun/nio/fs/UnixUriUtils",
         editor.insertAfterCall("toUri", "mode", code -> callHook(code, "replaceFileMode", "(I)I")));
+  }
+
+  /** A direct buffer appears to start at a boundary of every size. Its real one is of 16 bytes. */
+  private void hideAddresses() throws IOException {
+    ClassDesc directBuffer = ClassDesc.of("sun.nio.ch.DirectBuffer");
+    Consumer<CodeBuilder> subtractStart =
+        code -> {
+          code.aload(0)
+              .checkcast(directBuffer)
+              .invokeinterface(
+                  directBuffer, "attachment", MethodTypeDesc.of(ConstantDescs.CD_Object));
+          callHook(
+                  code.aload(0),
+                  "selectOwner",
+                  "(Ljava/lang/Object;Ljava/nio/Buffer;)Ljava/nio/Buffer;")
+              .getfield(ClassDesc.of("java.nio.Buffer"), "address", ConstantDescs.CD_long)
+              .loadConstant(-16L)
+              .land()
+              .lsub();
+        };
+    editor.patchClass(
+        "java/nio/ByteBuffer",
+        JdkEditor.transformMethods(
+            "alignmentOffset",
+            (code, element) -> {
+              code.with(element);
+              if (element instanceof FieldInstruction access
+                  && access.name().equalsString("address")) {
+                code.aload(0).instanceOf(directBuffer).ifThen(subtractStart::accept);
+                editor.recordEdit();
+              }
+            }));
   }
 
   /** Futures catch every error, also a lack of memory that another request has caused. */

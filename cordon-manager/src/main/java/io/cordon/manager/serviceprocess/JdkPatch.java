@@ -2,6 +2,7 @@ package io.cordon.manager.serviceprocess;
 
 import static java.lang.constant.ConstantDescs.CD_int;
 
+import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import io.cordon.manager.jdkhooks.ServiceThread;
@@ -36,20 +37,25 @@ final class JdkPatch {
   public static void main(String[] arguments) throws IOException {
     JdkPatch patch = new JdkPatch();
     for (Class<?> type :
-        List.of(JdkHooks.class, HostHooks.class, ServiceThread.class, ZlibHooks.class)) {
+        List.of(
+            JdkHooks.class,
+            HostHooks.class,
+            ServiceThread.class,
+            ZlibHooks.class,
+            FileHooks.class)) {
       patch.editor.addClass(type);
     }
     patch.removeNondeterminism();
     patch.limitBuffers();
     ProcessKind kind = ProcessKind.valueOf(arguments[1]);
-    // Release 0.4.0 signed the rejections that the null field caused.
+    patch.bypassAccessField(kind);
     if (kind != ProcessKind.RELEASE_0_4) {
-      patch.bypassAccessField();
       patch.observeZlibStreams("java/util/zip/Inflater");
       patch.observeZlibStreams("java/util/zip/Deflater");
     }
     if (kind == ProcessKind.CURRENT) {
       new HostPatch(patch.editor).applyPatch();
+      new FilePatch(patch.editor).applyPatch();
     }
     patch.editor.writeJars(Path.of(arguments[0]));
   }
@@ -96,7 +102,7 @@ final class JdkPatch {
    * The patched {@code Class.hashCode} initializes {@code ArraysSupport} so early that its field
    * {@code JLA} stays null. The hash of a string outside Latin-1 needs that object.
    */
-  private void bypassAccessField() throws IOException {
+  private void bypassAccessField(ProcessKind kind) throws IOException {
     editor.patchClass(
         "jdk/internal/util/ArraysSupport",
         ClassTransform.transformingMethodBodies(
@@ -108,6 +114,15 @@ final class JdkPatch {
                     ClassDesc.of("jdk.internal.access.SharedSecrets"),
                     "getJavaLangAccess",
                     MethodTypeDesc.of(access.typeSymbol()));
+                // Release 0.4.0 signed the rejections that the null field caused.
+                if (kind == ProcessKind.RELEASE_0_4) {
+                  JdkEditor.callHook(
+                          code,
+                          ServiceThread.class,
+                          "filterStringAccess",
+                          "(Ljava/lang/Object;)Ljava/lang/Object;")
+                      .checkcast(access.typeSymbol());
+                }
                 editor.recordEdit();
               } else {
                 code.with(element);

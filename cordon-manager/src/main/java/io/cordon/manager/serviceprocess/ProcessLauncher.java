@@ -93,6 +93,11 @@ final class ProcessLauncher {
     }
     options.addAll(
         kind == ProcessKind.CURRENT ? HOST_ISOLATION_OPTIONS : listOwnOptions(HOST_OPTIONS));
+    if (kind == ProcessKind.RELEASE_0_4) {
+      // The call's ReplayMode decides whether a string's hash throws, and not the compiler.
+      options.addAll(
+          List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:DisableIntrinsic=_vectorizedHashCode"));
+    }
     if (Boolean.getBoolean(RemoteService.INTERPRETER_PROPERTY)) {
       options.add("-Xint");
     }

@@ -22,15 +22,14 @@ public final class RemoteService implements CachingService {
   private final ServiceCode code;
   private final ConnectionPool pool;
   private final String name;
-  private final boolean raisesStepLimit;
+  private final ReplayMode mode;
 
   /** Every batch needs the retention, which depends on the settings alone. */
   private volatile @Nullable Retention lastRetention;
 
-  private RemoteService(
-      ServiceCode code, ConnectionPool pool, String name, boolean raisesStepLimit) {
+  private RemoteService(ServiceCode code, ConnectionPool pool, String name, ReplayMode mode) {
     this.code = code;
-    this.raisesStepLimit = raisesStepLimit;
+    this.mode = mode;
     this.pool = pool;
     this.name = name;
   }
@@ -58,12 +57,12 @@ public final class RemoteService implements CachingService {
             connection -> sendQuery(connection, MessageType.GET_NAME, /* settings= */ null),
             Connection::readString,
             () -> true);
-    return new RemoteService(code, pool, name, /* raisesStepLimit= */ false);
+    return new RemoteService(code, pool, name, ReplayMode.DEFAULT);
   }
 
   @Override
-  public CachingService raiseStepLimit() {
-    return new RemoteService(code, pool, name, /* raisesStepLimit= */ true);
+  public CachingService selectMode(ReplayMode newMode) {
+    return new RemoteService(code, pool, name, newMode);
   }
 
   @Override
@@ -83,7 +82,7 @@ public final class RemoteService implements CachingService {
         .callService(
             connection ->
                 new ContextDispatcher(connection, context, prepareRetry)
-                    .executeRequest(payload, raisesStepLimit),
+                    .executeRequest(payload, mode),
             Connection::readBytes,
             () -> prepareRetry.test(new DiscardedAttemptException()));
   }

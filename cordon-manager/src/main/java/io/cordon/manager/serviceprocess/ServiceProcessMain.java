@@ -3,6 +3,7 @@ package io.cordon.manager.serviceprocess;
 import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.containment.CallMeter;
 import io.cordon.manager.containment.HostProperties;
+import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class ServiceProcessMain {
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
 
     HostHooks.setHandlers(CallMeter::refuseJdkCall, CallMeter::recordCaughtFailure);
+    FileHooks.setResourceCondition(CallMeter::refusesHostAccess);
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
     Runtime.getRuntime()

@@ -1,0 +1,94 @@
+package io.cordon.manager.jdkhooks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Properties;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods that the patched JDK calls before it accesses a file or a resource. The JDK loads its
+ * own classes and data on a jar's threads too, so the stack decides who wants the access.
+ */
+public final class FileHooks {
+  /** Read before the service process replaces its properties. */
+  private static final String JDK_DIRECTORY = System.getProperty("java.home").concat("/");
+
+  private static final String HOOK_PACKAGE = "io.cordon.manager.jdkhooks.";
+  private static final String LOADER_PACKAGE = "jdk.internal.loader.";
+
+  /**
+   * The JDK's classes that access files for their own purposes. A path's URI ignores the result.
+   */
+  private static final String[] EXEMPT_PREFIXES = {
+    LOADER_PACKAGE, "java.util.ServiceLoader", "sun.nio.fs.UnixUriUtils"
+  };
+
+  /** The classes that pass on their caller's request for a resource. */
+  private static final String[] DELEGATING_PREFIXES = {
+    HOOK_PACKAGE,
+    LOADER_PACKAGE,
+    "java.lang.Class",
+    "java.lang.Module",
+    "jdk.internal.reflect.",
+    "java.lang.reflect."
+  };
+
+  private static volatile @Nullable BooleanSupplier hidesResources;
+
+  private FileHooks() {}
+
+  /** {@code condition} tells whether the current call may not read the host's resources. */
+  public static void setResourceCondition(BooleanSupplier condition) {
+    hidesResources = condition;
+  }
+
+  /** Refuses the access unless the JDK needs it, which happens in another call on each host. */
+  public static void checkFileAccess(String path) {
+    if (!(Thread.currentThread() instanceof ServiceThread)
+        || path.startsWith(JDK_DIRECTORY)
+        || path.startsWith(HostHooks.ABSENT_DIRECTORY)) {
+      return;
+    }
+    for (StackTraceElement frame : HostHooks.listAllFrames()) {
+      if (HostHooks.isJarFrame(frame)) {
+        HostHooks.refuseCall("a file of the host");
+        return;
+      }
+      if (frame.getMethodName().equals("<clinit>") || hasPrefix(frame, EXEMPT_PREFIXES)) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the name of an absent resource if a jar asks the JDK's class loaders itself. */
+  public static String replaceResourceName(String name) {
+    if (Thread.currentThread() instanceof ServiceThread
+        && hidesResources instanceof BooleanSupplier condition) {
+      for (StackTraceElement frame : HostHooks.listAllFrames()) {
+        if (!hasPrefix(frame, DELEGATING_PREFIXES)) {
+          return HostHooks.isJarFrame(frame) && condition.getAsBoolean() ? "nonexistent" : name;
+        }
+      }
+    }
+    return name;
+  }
+
+  /** Replaces the host's {@code java.security}. */
+  public static void loadSecurityProperties(Properties properties) throws IOException {
+    try (InputStream input = FileHooks.class.getResourceAsStream("security.properties")) {
+      properties.load(requireNonNull(input));
+    }
+  }
+
+  private static boolean hasPrefix(StackTraceElement frame, String[] prefixes) {
+    for (String prefix : prefixes) {
+      if (frame.getClassName().startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
