@@ -133,10 +133,10 @@ public final class ObjectState {
         : 0;
   }
 
-  /** Returns whether a stored result answers {@code request} at {@code logTimeMs}. */
-  public boolean hasStoredResult(Request request, long logTimeMs) {
+  /** Returns the expiry of the stored result of {@code request}, or {@code Long.MIN_VALUE}. */
+  public long findResultExpiryMs(Request request) {
     KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
-    return reader.findEntry(rootNode, key).entry().isVisible(logTimeMs);
+    return reader.findEntry(rootNode, key).entry().expiresAtMs();
   }
 
   /** Returns whether a batch with {@code horizonMs} would find a service's entry to purge. */

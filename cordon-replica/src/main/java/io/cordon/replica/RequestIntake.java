@@ -140,11 +140,6 @@ final class RequestIntake {
       return RATE_LIMITED;
     }
     Replica replica = replicas.findHolder(call.getObject());
-    if (replica != null && !storedResults.admitsRequest(replica, call.request.getRequest())) {
-      return new Rejection(
-          RefusalReason.REFUSAL_REASON_UNAVAILABLE,
-          "the object's stored results exceed their share of the host's disk space");
-    }
     String diskShortage = replicas.getDiskPressure().findShortage();
     if (replica != null && !diskShortage.isEmpty() && !admitsDespiteShortage(replica)) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, diskShortage);
@@ -214,8 +209,16 @@ final class RequestIntake {
     chargedSignatures.evictStale(chargedAtMs -> chargedAtMs < oldestMs);
   }
 
-  private void admitCall(ClientCall call, Client client) {
+  private void admitCall(ClientCall call, Client client, long resultExpiryMs) {
     Rejection rejection = checkAvailability(call);
+    if (rejection == null
+        && replicas.findHolder(call.getObject()) instanceof Replica holder
+        && !storedResults.admitsRequest(holder, call.request.getRequest(), resultExpiryMs)) {
+      rejection =
+          new Rejection(
+              RefusalReason.REFUSAL_REASON_UNAVAILABLE,
+              "the object's stored results exceed their share of the host's disk space");
+    }
     if (rejection == null) {
       rejection = chargeClient(call, client);
     }
@@ -242,6 +245,9 @@ final class RequestIntake {
     private final AdmissionQueue admission;
     private final ClientDirectory clients = context.clusterState.getClients();
 
+    /** The worker looks it up, because that can read pages. */
+    private volatile long resultExpiryMs = Long.MIN_VALUE;
+
     AuthenticationJob(ClientCall call, AdmissionQueue admission) {
       this.admission = admission;
       this.call = call;
@@ -249,9 +255,17 @@ final class RequestIntake {
 
     @Override
     public Supplier<Optional<String>> prepareTask() {
+      Request request = call.request.getRequest();
+      ObjectState limitedState =
+          replicas.findHolder(call.getObject()) instanceof Replica holder
+              ? storedResults.findLimitedState(holder, request)
+              : null;
       return () -> {
         try {
           context.authenticator.verifyRequest(call.request, call.getObject(), clients);
+          if (limitedState != null) {
+            resultExpiryMs = StoredResultLimit.findResultExpiryMs(limitedState, request);
+          }
           return Optional.empty();
         } catch (InvalidMessageException e) {
           return Optional.of(String.valueOf(e.getMessage()));
@@ -266,7 +280,7 @@ final class RequestIntake {
         refuseCall(call, new Rejection(RefusalReason.REFUSAL_REASON_NOT_AUTHENTIC, error.get()));
       } else if (clients.findActiveClient(call.getClient()) instanceof Client client) {
         call.authenticConfigDigest = clients.getConfigDigest();
-        admitCall(call, client);
+        admitCall(call, client, resultExpiryMs);
       }
       admission.recordVerified();
     }

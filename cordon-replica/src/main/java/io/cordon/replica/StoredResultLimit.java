@@ -37,15 +37,35 @@ final class StoredResultLimit {
     this.replicas = replicas;
   }
 
-  boolean admitsRequest(Replica member, Request request) {
+  /**
+   * Returns the state in which a worker must {@link #findResultExpiryMs look up} {@code request},
+   * or null if the request is admitted without that.
+   */
+  @Nullable ObjectState findLimitedState(Replica member, Request request) {
     measureCopies();
     long limitBytes = context.environment.getStateCapacityBytes();
     long reserveBytes = limitBytes / RESERVE_DIVISOR;
-    if (usedBytes <= limitBytes - (request.getRetentionMs() == 0 ? 0 : reserveBytes)
-        || !(member.execution.findState() instanceof ObjectState state)
-        || state.getStoredResultBytes() * copyCount
-            <= Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)
-        || isExemptRepeat(state, request)
+    return usedBytes > limitBytes - (request.getRetentionMs() == 0 ? 0 : reserveBytes)
+            && member.execution.findState() instanceof ObjectState state
+            && state.getStoredResultBytes() * copyCount
+                > Math.max(reserveBytes, usedBytes / RESERVE_DIVISOR)
+        ? state
+        : null;
+  }
+
+  /** Can read pages. A result that cannot be read counts as absent. */
+  static long findResultExpiryMs(ObjectState state, Request request) {
+    try {
+      return state.findResultExpiryMs(request);
+    } catch (StateReadException _) {
+      return Long.MIN_VALUE;
+    }
+  }
+
+  /** {@code resultExpiryMs} is that of the request's stored result, or {@code Long.MIN_VALUE}. */
+  boolean admitsRequest(Replica member, Request request, long resultExpiryMs) {
+    if (!(findLimitedState(member, request) instanceof ObjectState state)
+        || isExemptRepeat(request, resultExpiryMs)
         || isWithinClientShare(request.getClient())) {
       return true;
     }
@@ -70,7 +90,7 @@ final class StoredResultLimit {
     List<Request> newRequests =
         batch.getRequestsList().stream()
             .map(SignedRequest::getRequest)
-            .filter(request -> !isExemptRepeat(state, request))
+            .filter(request -> !isExemptRepeat(request, findResultExpiryMs(state, request)))
             .toList();
     return newRequests.stream()
             .anyMatch(request -> usedBytes > limitBytes || request.getRetentionMs() != 0)
@@ -108,17 +128,13 @@ final class StoredResultLimit {
    * A repeat extends its result's expiry. So that it cannot retain the rest of the reserve, the
    * result must then outlast any that was stored without a retention.
    */
-  private boolean isExemptRepeat(ObjectState state, Request request) {
+  private boolean isExemptRepeat(Request request, long resultExpiryMs) {
     long maxDeadlineMs =
         context.clusterState.getLogTimeMs()
             + context.cluster.getParameters().getMaxRequestLifetimeMs();
     boolean retainsReserve = request.getRetentionMs() != 0 && !hasHalfReserve();
-    try {
-      return state.hasStoredResult(
-          request, Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0));
-    } catch (StateReadException _) {
-      return false;
-    }
+    return resultExpiryMs
+        > Math.max(request.getDeadlineMs(), retainsReserve ? maxDeadlineMs + 1 : 0);
   }
 
   /**

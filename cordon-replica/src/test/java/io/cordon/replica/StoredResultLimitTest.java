@@ -168,10 +168,33 @@ class StoredResultLimitTest {
 
   /** The restart empties the page cache. Admission runs on the event loop. */
   @Test
-  @ExpectedFailure(
-      reason = "Near the state capacity, the lookup of a repeat reads pages on the event loop",
-      messagePattern = "page reads during admission")
   void admissionNearTheStateCapacityReadsNoPage() {
+    AtomicInteger readCount = countPageReadsNearCapacity("admitsRequest");
+
+    for (int index = 0; index < 10; index++) {
+      sendRetainedRequest();
+    }
+
+    assertThat(readCount.get()).as("page reads during admission").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Near the state capacity, a voter looks up a batch's repeats on the event loop",
+      messagePattern = "page reads before a vote")
+  void aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop() {
+    AtomicInteger readCount = countPageReadsNearCapacity("acceptProposal");
+
+    for (int index = 0; index < 10; index++) {
+      harness.waitForReceipt(
+          harness.sendRequest(1, harness.testCluster.signRequest(createRetainedRequest().build())));
+    }
+
+    assertThat(readCount.get()).as("page reads before a vote").isZero();
+  }
+
+  /** Counts the reads of host 0 inside {@code methodName}. Its caches are empty. */
+  private AtomicInteger countPageReadsNearCapacity(String methodName) {
     for (int round = 0; round < 20; round++) {
       IntStream.range(0, 50)
           .mapToObj(_ -> startRetainedRequest())
@@ -188,18 +211,13 @@ class StoredResultLimitTest {
     harness
         .getHost(0)
         .getStateDisk()
-        .setReadListener(() -> readCount.addAndGet(isInAdmission() ? 1 : 0));
-
-    for (int index = 0; index < 10; index++) {
-      sendRetainedRequest();
-    }
-
-    assertThat(readCount.get()).as("page reads during admission").isZero();
+        .setReadListener(() -> readCount.addAndGet(isInMethod(methodName) ? 1 : 0));
+    return readCount;
   }
 
-  private static boolean isInAdmission() {
+  private static boolean isInMethod(String methodName) {
     return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("admitsRequest")));
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(methodName)));
   }
 
   private int countAdmittedRequests(int client) {
