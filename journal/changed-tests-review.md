@@ -112,8 +112,8 @@ A model that wrote none of these changes read every test, fixture and checker th
 | weaker, or not extended | state |
 |---|---|
 | `ChangeDirectoryTest`: one test of the quarter rule replaces four | Two went with the free-space rule. The other two asserted that a full disk deletes no history, which is still promised. That test does not vary the free space, so `otherDataThatFillsTheDiskDoesNotReduceTheCapacity` was added. |
-| `ServiceCheckTest` lost its case of `user.language` | The product changed: properties are constants, and `ServiceHostIndependenceTest` varies the language. The other case keeps its assertions. Nothing shows any more that `service check` varies the locale. |
-| `LegacyHeightTest` uses containment version 3, not 2 | The product changed: a lie about a jar's height from before protocol version 5 excludes nobody, as `evidence.md` says |
+| `ServiceCheckTest` lost its case of `user.language` | The product changed: properties are constants, and `ServiceHostIndependenceTest` varies the language. The other case keeps its assertions. `aDependenceOnTheLocaleIsDetected` was added, whose codec shows that `service check` varies the locale. |
+| `LegacyHeightTest` uses containment version 3, not 2 | The product changed: a lie about a jar's height from before protocol version 5 excludes nobody, as `evidence.md` says. Cases were added for new heights of versions 0 to 2, and for a liar that clears `isolates_requests`. |
 | The test kit's model is unchanged | As strict as before, but it ignores `already_cancelled`, so the history check accepts a wrong or missing flag |
 | `bin/feed-trial` accepts a change with `already_cancelled` | As strict for every other change, and it requires that the prescription was cancelled. It does not notice a repeated `cancel` that has a receipt and is missing from the feed. Its author did not run it. |
 
@@ -125,7 +125,7 @@ A model that wrote none of these changes read every test, fixture and checker th
 | `ChangeStoreTest.aFullDiskHoldsBackNoSnapshotAndLosesNoBlock` is replaced | Stricter: it asserted that a failed write counts as durable. All blocks are still read back. |
 | `RequiredHoldersTest` | Stricter: the same capacity and assertion, and exactly f + 1 complete copies |
 | `ChangeDriver` reports added hosts as running | As strict: it restores its callers' premise, now that an added host is down until it is heard. `HostReportTest` covers the new rule. |
-| `EvidenceRelayTest` expects an exclusion where it expected none | Stricter on progress, with the same timeout: it had asserted the suspension. It no longer shows that a host limits its hanging verifications, and no test sends a hanging jar through `VerificationQueue`. |
+| `EvidenceRelayTest` expects an exclusion where it expected none | Stricter on progress, with the same timeout: it had asserted the suspension. It now also asserts that each further call of the service has a timeout. `ServiceProcessTest` shows that the timeout ends a hanging jar; no test combines the two. |
 | `MessagesTest` uses `parseReleased` in two cases | As strict. `parseMessage` must still reject the large frame, and `MessageBoundsTest` requires it to reject a submessage in two parts. |
 | `SharedGatewayTest` no longer expects a certificate without TLS to prevent the start | The product changed. A new test requires the error message, and that another caller still authenticates. |
 | `ChangefeedIT` | Stricter: the counts include the repeated `cancel`, and two later cancellations must survive the undo |

@@ -19,13 +19,22 @@ final class CounterJars {
   static Path buildJar(Path jarFile, String stepExpression, String fields) throws IOException {
     return compileJar(
         jarFile,
-        Files.readString(EXAMPLE.resolve("src/example/CounterService.java"))
+        readExampleSource("CounterService")
             .replace("count + STEP", "count + " + stepExpression)
             .replace("private static final", fields + " private static final"));
   }
 
   /** Writes the jar of the example, with {@code serviceSource} as its service. */
   static Path compileJar(Path jarFile, String serviceSource) throws IOException {
+    return compileJar(jarFile, serviceSource, readExampleSource("CounterCodec"));
+  }
+
+  static String readExampleSource(String className) throws IOException {
+    return Files.readString(EXAMPLE.resolve("src/example/" + className + ".java"));
+  }
+
+  static Path compileJar(Path jarFile, String serviceSource, String codecSource)
+      throws IOException {
     Path classes = Files.createTempDirectory(jarFile.getParent(), "classes");
     Path source = Files.writeString(classes.resolve("CounterService.java"), serviceSource);
     runTool(
@@ -36,7 +45,7 @@ final class CounterJars {
         "-d",
         classes.toString(),
         source.toString(),
-        EXAMPLE.resolve("src/example/CounterCodec.java").toString());
+        Files.writeString(classes.resolve("CounterCodec.java"), codecSource).toString());
     runTool(
         "jar",
         "cf",

@@ -57,6 +57,22 @@ class ServiceCheckTest {
         .assertExitCode(0);
   }
 
+  /** The service process hides the locale, but a codec runs in the command's own JVM. */
+  @Test
+  void aDependenceOnTheLocaleIsDetected() throws IOException {
+    Path jar =
+        CounterJars.compileJar(
+            directory.resolve("a.jar"),
+            CounterJars.readExampleSource("CounterService"),
+            CounterJars.readExampleSource("CounterCodec")
+                .replace("name.getBytes(", "name.toUpperCase().getBytes("));
+    Path requests = CounterJars.EXAMPLE.resolve("requests.jsonl");
+
+    assertThat(runCommand("service check --jar %s %s", jar, requests).assertExitCode(1).output())
+        .contains("another JVM")
+        .doesNotContain("reverse order");
+  }
+
   /** {@code java.vm.info} names the interpreter. */
   @Test
   void aDifferenceOfTheOtherJvmIsDetected() throws IOException {

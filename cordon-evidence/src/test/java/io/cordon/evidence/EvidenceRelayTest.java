@@ -92,6 +92,8 @@ class EvidenceRelayTest {
 
     small.getRelay(0).submitAccusation(lies.proveWrongRoot(2));
     assertThat(small.waitUntilExcluded(2, 15_000)).isTrue();
+    // A host whose service has not returned starts no further call of it that could hang for ever.
+    assertThat(small.serviceTimeoutFlags).containsOnly(true);
   }
 
   @Test

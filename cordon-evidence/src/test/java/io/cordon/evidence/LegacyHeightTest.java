@@ -15,10 +15,13 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.GlobalState;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The evidence comes from an accuser that has skipped the check. No entry records changes. */
 class LegacyHeightTest {
@@ -35,9 +38,11 @@ class LegacyHeightTest {
         .isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
   }
 
-  @Test
-  void aLegacyHeightPreventsCorroborationButNotTheVerificationOfARecord() throws Exception {
-    createHistory(ObjectHistory.OTHER_DIGEST, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLegacyHeightPreventsCorroborationButNotTheVerificationOfARecord(int containmentVersion)
+      throws Exception {
+    createHistory(ObjectHistory.OTHER_DIGEST, containmentVersion);
     assertThatThrownBy(() -> history.proveWrongRoot(HOST))
         .hasMessageContaining("before protocol version 5");
     Evidence evidence = buildUncheckedEvidence();
@@ -49,6 +54,27 @@ class LegacyHeightTest {
   void aLiarCannotMakeALegacyHeightOfContainmentVersion3() {
     createHistory(ObjectHistory.OTHER_DIGEST, 3);
     assertThat(checkClaim(buildUncheckedEvidence())).isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLieAboutANewHeightOfAnEarlierContainmentVersionIsCorroborated(int containmentVersion) {
+    createHistory(ObjectHistory.OTHER_DIGEST, containmentVersion);
+    history = new ObjectHistory(history.cluster, 0, 1, /* isolatesRequests= */ true);
+    assertThat(checkClaim(buildUncheckedEvidence())).isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
+  }
+
+  /** The header of such an entry has another order hash than the log's. */
+  @Test
+  void aLiarThatMakesALegacyHeightOfContainmentVersion2ContradictsTheOrder() {
+    createHistory(ObjectHistory.OTHER_DIGEST, 2);
+    ResultHeader.Builder legacyHeader =
+        history.getHeader(1).setStateRoot(ObjectHistory.OTHER_DIGEST);
+    history = new ObjectHistory(history.cluster, 0, 1, /* isolatesRequests= */ true);
+    int attesterCount = chain.getRoster().getMaxFaulty() + 1;
+
+    assertThat(checkClaim(history.proveContradiction(HOST, legacyHeader, attesterCount)))
+        .isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
   }
 
   @Test

@@ -39,6 +39,10 @@ final class ObjectHistory {
   private final BatchExecutor executor;
 
   ObjectHistory(TestCluster cluster, int object, int requestsPerBatch) {
+    this(cluster, object, requestsPerBatch, /* isolatesRequests= */ false);
+  }
+
+  ObjectHistory(TestCluster cluster, int object, int requestsPerBatch, boolean isolatesRequests) {
     this.cluster = cluster;
     ClusterIdentity identity = cluster.getIdentity();
     executor = new BatchExecutor(identity, new RequestAuthenticator(identity));
@@ -65,6 +69,7 @@ final class ObjectHistory {
               .setPreviousOrderHash(orderHash)
               .setBatchDigest(MessageDigests.hashBatch(batch.build()))
               .setLogTimeMs(height)
+              .setIsolatesRequests(isolatesRequests)
               .setConfigDigest(clients.getConfigDigest())
               .build();
       ExecutedBatch executed =

@@ -1,6 +1,8 @@
 package io.cordon.evidence;
 
 import com.google.protobuf.ByteString;
+import io.cordon.api.Service;
+import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
@@ -14,6 +16,7 @@ import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.EventHandler;
@@ -22,11 +25,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Relays on simulated hosts, with a log that excludes a domain on f + 1 corroborations. */
 final class RelayCluster {
@@ -46,6 +51,29 @@ final class RelayCluster {
   private final List<GroupUpdate> groups = new ArrayList<>();
   private final Map<Integer, Map<Integer, ByteString>> tallies = new TreeMap<>();
 
+  /** For each lookup of the service, whether a timeout would have ended its calls. */
+  final List<Boolean> serviceTimeoutFlags = new ArrayList<>();
+
+  private final class RecordingResolver implements ServiceResolver {
+    private boolean hasTimeout;
+
+    @Override
+    public Optional<Service> findService(ServiceVersion version) {
+      serviceTimeoutFlags.add(hasTimeout);
+      return CounterService.RESOLVER.findService(version);
+    }
+
+    @Override
+    public <T> T runWithTimeout(Supplier<T> task) {
+      hasTimeout = true;
+      try {
+        return task.get();
+      } finally {
+        hasTimeout = false;
+      }
+    }
+  }
+
   final class RelayHost implements EventHandler {
     final LocalClusterState clusterState;
     final EvidenceRelay relay;
@@ -58,7 +86,7 @@ final class RelayCluster {
               context,
               clusterState,
               () -> chain,
-              CounterService.RESOLVER,
+              new RecordingResolver(),
               () ->
                   OptionalInt.of(clusterState.getRoster().getStandbys(context.domain()).getFirst()),
               payload ->
