@@ -56,6 +56,28 @@ One exclusion of 40 domains lowers f to 12, and the readmission raises it to 13.
 | Exempt a readmission from R15 | Unsound. The attacker can then hold 13 domains that were all active in the earlier epoch, which suffice to forge its receipts. |
 | Count excluded domains in the f of a receipt | Not built. It covers any number of exclusions, but after 13 of them each receipt would need 14 of the 27 remaining domains, and not 10. |
 
+## Expiring anchors
+
+The review below suggests that anchors expire after a period T, and that a rise of f waits for T. It was examined for each party, and not built.
+
+**An offline verifier cannot reject the fork.** Its verdict is a function of the genesis file, its epoch file, the record and its clock.
+The record of `aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` follows the true chain to epoch 1, in which f is 1, and ends that epoch with an exclusion that two domains attest.
+Signatures are deterministic, so a cluster with the same keys that really excluded that domain, and never grew, exports the same bytes. P3 requires an outsider with only the genesis file to accept those, at any later time,
+as `test-vectors/real-exclusion` checks for a released record. The inputs are equal at every time, so a verifier rejects both records or neither. An expiry rejects both after T, and a fresh anchor could come only from the operators.
+
+**A client cannot either, while it works with any clock.** In run A of claim 2, let its anchor be a minute old and its clock be any amount ahead. It must be served. In run B, let the anchor be older than T and the clock be right.
+The hostile domains report the log time of run A. The client's files, clock and messages are equal in both runs. So an expiry needs all of these changes to the promises:
+
+- Clients have trusted clocks.
+- A client that was offline for T, and every client after a downtime of T, needs an operator.
+- Every `add_domain` or `readmit_domain` that raises f waits for T. Delaying only f is not enough: the promises count a third of the domains that exist.
+
+With them, a fix for clients is possible. Without them none is.
+
+**Restored machines** are run C. `oldDisksOfFDomainsDoNotContinueAnEarlierEpoch` cuts them off, and restores disks that are seconds old. So no message and no expiry can distinguish it from a power cut of the two-domain cluster,
+after which the log must continue. Older snapshots already have an expiry: with right clocks, a downtime of over 15 minutes leaves log time unconfirmed, and every object refuses requests until operators confirm it.
+A restored machine now also [waits for NTP](bugs/saved-clock-hides-downtime.md#other-supervisors) under any supervisor, if it has had NTP.
+
 ## Tests
 
 The vectors in `test-vectors/generated/retired` run in both verifiers. `RecordVectorsTest.aForkByDomainsThatWereRemovedInTurnIsRejected` now passes.
