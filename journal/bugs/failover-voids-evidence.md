@@ -42,3 +42,19 @@ and again, unless the log remembered each header. A liar would lose 30 s, which 
 
 By a model that wrote neither the code nor the proof. **Agreed: it breaks no promise.** `Exclusions.maySpanRollback` drops only corroborations with an order view,
 and `Restarts.scheduleRenumbering` consumes the restarts. P3 does not promise an exclusion. A liar that keeps its seat still cannot complete a receipt.
+
+## The liar now loses its member
+
+A later model objected that run 2 is outside the fault model, and proposed to remove the signer's member without an exclusion. That is built.
+A contradicting header from before the restart is relayed and verified as before, and each verifying domain then submits a complaint about that replica id. A majority of them displaces the member and puts its host in purgatory.
+
+| option | outcome |
+|---|---|
+| Exclude, as the expected failure demands | Runs 1 and 2 have the same log and the same evidence, so that excludes a correct domain in run 2. P3 promises that no correct host signs evidence, whatever happens to its disk, and `RollbackTest.receiptsOfTheLostHistoryExcludeNobody` checks it. |
+| Exclude if more than D − Q domains continued without a cold start | Right for a rollback alone, because the holders of the lost history do not continue. Wrong in run 2, where the f hostile domains continue in both histories. |
+| Removal at once, with the last such view of each domain in the log | After a real rollback it removes correct members without substitutes, and needs new state |
+| Slow complaints, which cause no purgatory | Tried. A withholding member then escaped purgatory by lying, and `StagedAttackTest.aPinnedCheckpointDoesNotMakeHeadersOfAnObsoleteViewValidAnswers` failed. |
+| Complaints about the replica id | Chosen. No rule of the log changes, the member stays until a substitute is ready, and a replay has no effect because the id has left the view. |
+
+`LieBeforeRestartTest` fails without the fix. It also checks that a header under another member's replica id displaces nobody.
+The expected failure stays, because the liar's domain is not excluded. Without a spare domain the member stays too. After a real rollback, each correct member that signed in the lost history can be displaced once, and its host then loses its learners to purgatory.

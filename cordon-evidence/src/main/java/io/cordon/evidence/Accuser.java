@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ final class Accuser {
 
   /** A host that answers may still be cut off from its standbys, so it too is replaced in time. */
   private static final int MAX_OFFERS_PER_HOST = 4;
+
+  /** Without a spare domain the member stays, and its accusation must not. */
+  private static final long DISPUTED_MEMBER_LIFETIME_MS = 60_000;
 
   /** The progress of one accusation in one domain. */
   private static final class Target {
@@ -80,7 +84,7 @@ final class Accuser {
 
   void submitAccusation(Evidence evidence) {
     Roster roster = context.getRoster();
-    Corroboration.Builder claim = EvidenceVerifier.createClaim(evidence, roster);
+    Corroboration.Builder claim = createClaim(evidence);
     int host = claim.getAccusedHost();
     if (!roster.isKnownHost(host)
         || evidence.getSerializedSize() > EvidenceLimits.MAX_EVIDENCE_BYTES) {
@@ -91,7 +95,9 @@ final class Accuser {
 
     if (roster.isActiveHost(host)
         && !context.isObsolete(claim.build())
-        && !isAccusing(roster.getDomainOf(host))) {
+        && !hasClaim(
+            roster.getDomainOf(host),
+            claim.hasDisputedMember() ? Corroboration::hasDisputedMember : Subject::isExclusion)) {
       if (evidence.hasOrderContradiction()) {
         addContradiction(evidence);
       } else {
@@ -108,10 +114,19 @@ final class Accuser {
     }
   }
 
+  private Corroboration.Builder createClaim(Evidence evidence) {
+    return EvidenceVerifier.createClaim(
+        evidence, context.getRoster(), context.clusterState().getGlobalState().getRestartView());
+  }
+
   boolean isAccusing(int domain) {
+    return hasClaim(domain, Subject::isExclusion);
+  }
+
+  private boolean hasClaim(int domain, Predicate<Corroboration> filter) {
     Roster roster = context.getRoster();
     return accusations.keySet().stream()
-        .filter(claim -> !claim.hasWrongRoot() && roster.isActiveHost(claim.getAccusedHost()))
+        .filter(claim -> filter.test(claim) && roster.isActiveHost(claim.getAccusedHost()))
         .anyMatch(claim -> roster.getDomainOf(claim.getAccusedHost()) == domain);
   }
 
@@ -182,7 +197,7 @@ final class Accuser {
       LOGGER.debug("Dropped an order contradiction: {}", e.getMessage());
       return;
     }
-    Corroboration.Builder claim = EvidenceVerifier.createClaim(minimal.build(), roster);
+    Corroboration.Builder claim = createClaim(minimal.build());
     if (!context.isObsolete(claim.build())) {
       addAccusation(claim, minimal.build());
     }
@@ -208,6 +223,11 @@ final class Accuser {
     Accusation accusation = new Accusation(content);
     accusations.put(content.getClaim(), accusation);
     sendOffers(accusation, FIRST_RETRY_MS);
+    if (content.getClaim().hasDisputedMember()) {
+      context
+          .getEnvironment()
+          .schedule(DISPUTED_MEMBER_LIFETIME_MS, () -> removeAccusation(content.getClaim()));
+    }
   }
 
   private void removeAccusation(Corroboration claim) {

@@ -42,7 +42,8 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
           && evidence.getWrongExecution().getExpectedHeaderDigest().isEmpty()) {
         throw new InvalidMessageException("evidence has no expected_header_digest");
       }
-      Corroboration.Builder expected = EvidenceVerifier.createClaim(evidence, chain.getRoster());
+      Corroboration.Builder expected =
+          EvidenceVerifier.createClaim(evidence, chain.getRoster(), globalState.getRestartView());
       if (expected.hasOrderView()
           && Views.mayPrecedeRollback(globalState, expected.getOrderView())) {
         return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);

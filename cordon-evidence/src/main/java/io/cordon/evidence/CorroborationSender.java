@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.Offer;
 import io.cordon.evidence.proto.RelayMessage;
+import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Payload;
@@ -16,7 +17,8 @@ import java.util.function.Consumer;
 /**
  * Has a majority of the domain's standbys store verified evidence, and only then submits the
  * corroboration, repeatedly. An exclusion is repeated until it shows. Most hosts cannot see a
- * checkpoint being voided, so a wrong root is repeated for as long as accusers offer it.
+ * checkpoint being voided, so a wrong root is repeated for as long as accusers offer it. So is the
+ * complaint about a disputed member, whose evidence no record lists and no standby stores.
  */
 final class CorroborationSender {
   static final int MAX_WRONG_ROOTS_PER_ACCUSER = 64;
@@ -37,7 +39,10 @@ final class CorroborationSender {
     Task(ClaimedEvidence content, int accusingDomain, long nowMs) {
       this.claim = content.getClaim();
       this.accusingDomain = accusingDomain;
-      this.storeRequest = RelayMessage.newBuilder().setStoreRequest(content).build().toByteString();
+      this.storeRequest =
+          claim.hasDisputedMember()
+              ? ByteString.EMPTY
+              : RelayMessage.newBuilder().setStoreRequest(content).build().toByteString();
       this.lastOfferMs = nowMs;
     }
   }
@@ -64,15 +69,15 @@ final class CorroborationSender {
     return task != null;
   }
 
-  /** Exclusions are bounded by the number of domains, and wrong roots by a quota per accuser. */
+  /** Exclusions are bounded by the number of domains, and other claims by a quota per accuser. */
   boolean hasCapacity(Offer offer, int accusingDomain) {
-    if (!offer.getClaim().hasWrongRoot()) {
+    if (Subject.isExclusion(offer.getClaim())) {
       return true;
     }
     int taskCount = 0;
     long byteCount = offer.getEvidenceBytes();
     for (Task task : tasks.values()) {
-      if (task.claim.hasWrongRoot() && task.accusingDomain == accusingDomain) {
+      if (!Subject.isExclusion(task.claim) && task.accusingDomain == accusingDomain) {
         taskCount++;
         byteCount += task.storeRequest.size();
       }
@@ -123,7 +128,7 @@ final class CorroborationSender {
     if (tasks.get(subject) != task) {
       return;
     }
-    if (task.claim.hasWrongRoot()
+    if (!Subject.isExclusion(task.claim)
         && context.getNowMs() - task.lastOfferMs > WRONG_ROOT_LIFETIME_MS) {
       tasks.remove(subject);
       return;
@@ -144,7 +149,17 @@ final class CorroborationSender {
 
   private void submitClaims(List<Corroboration> claims) {
     if (!claims.isEmpty() && context.validatorHost().get().isPresent()) {
-      submit.accept(Payload.newBuilder().addAllCorroborations(claims).build());
+      Payload.Builder payload = Payload.newBuilder();
+      for (Corroboration claim : claims) {
+        if (claim.hasDisputedMember()) {
+          long replicaId = claim.getDisputedMember().getReplicaId();
+          payload.addComplaintReplicaIds(
+              new Complaint(replicaId, /* slow= */ false).encodeComplaint());
+        } else {
+          payload.addCorroborations(claim);
+        }
+      }
+      submit.accept(payload.build());
     }
   }
 

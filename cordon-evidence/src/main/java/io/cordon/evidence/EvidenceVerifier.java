@@ -159,6 +159,25 @@ public final class EvidenceVerifier {
     return claim;
   }
 
+  /**
+   * As {@link #createClaim(Evidence, Roster)}. A contradicting header whose view precedes {@code
+   * restartView} can be a correct one of a lost history, so it only causes complaints. A replica id
+   * is never reused, so each such header has an effect once.
+   */
+  static Corroboration.Builder createClaim(Evidence evidence, Roster roster, long restartView) {
+    Corroboration.Builder claim = createClaim(evidence, roster);
+    SignedHeader header = evidence.getOrderContradiction().getHeader();
+    if (evidence.hasOrderContradiction()
+        && Long.compareUnsigned(header.getHeader().getView(), restartView) < 0) {
+      claim
+          .clearOrderView()
+          .getDisputedMemberBuilder()
+          .setObject(header.getHeader().getObject())
+          .setReplicaId(header.getSignature().getReplicaId());
+    }
+    return claim;
+  }
+
   /** Returns the views of the statements that conflict only if they are of one history. */
   static List<Long> listOrderViews(Evidence evidence) {
     OrderContradiction contradiction = evidence.getOrderContradiction();

@@ -8,6 +8,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Corroboration;
+import io.cordon.protocol.proto.DisputedMember;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
@@ -40,7 +41,18 @@ record RelayContext(
     return Subject.isSettled(claim, getRoster())
         || Certificates.lacksActiveAttesters(claim, getRoster())
         || (claim.hasOrderView()
-            && Views.mayPrecedeRollback(clusterState.getGlobalState(), claim.getOrderView()));
+            && Views.mayPrecedeRollback(clusterState.getGlobalState(), claim.getOrderView()))
+        || (claim.hasDisputedMember() && !isCurrentMember(claim));
+  }
+
+  /** A liar can sign under the replica id of another host. */
+  private boolean isCurrentMember(Corroboration claim) {
+    DisputedMember disputed = claim.getDisputedMember();
+    return host.cluster().isKnownObject(disputed.getObject())
+        && Views.hasMember(
+            clusterState.getGroup(disputed.getObject()).getView(),
+            claim.getAccusedHost(),
+            disputed.getReplicaId());
   }
 
   long getNowMs() {

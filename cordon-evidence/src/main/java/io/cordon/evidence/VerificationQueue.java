@@ -220,7 +220,7 @@ final class VerificationQueue {
           ClaimedEvidence.newBuilder().setClaim(claim).setEvidence(check.evidence()).build(),
           source.domain);
       // An exclusion is proven once for each domain, so it cannot be used for a flood.
-      pauseMs = claim.hasWrongRoot() ? pauseMs : 0;
+      pauseMs = Subject.isExclusion(claim) ? 0 : pauseMs;
     } else {
       rejectedCounter.accept(1);
       pauseMs += turn.isOverdue ? source.recordTimeout() : 0;

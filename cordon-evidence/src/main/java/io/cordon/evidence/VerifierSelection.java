@@ -26,6 +26,7 @@ final class VerifierSelection {
     ByteString subjectBytes =
         switch (subject) {
           case Subject.AccusedDomain accused -> Digests.encodeLong(accused.domain());
+          case Subject.AccusedMember member -> Digests.encodeLong(member.replicaId());
           case Subject.DisputedRoot disputed -> disputed.wrongRoot().toByteString();
         };
     ByteString hash =

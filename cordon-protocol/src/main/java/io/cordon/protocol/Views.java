@@ -23,6 +23,11 @@ public final class Views {
     return Quorums.getGroupQuorum(view.getReplicaCount());
   }
 
+  public static boolean hasMember(View view, int host, long replicaId) {
+    return findByReplicaId(view.getMembersList(), replicaId) instanceof Member member
+        && member.getHost() == host;
+  }
+
   public static boolean hasQuorum(View view) {
     return view.getMembersCount() >= getQuorum(view);
   }

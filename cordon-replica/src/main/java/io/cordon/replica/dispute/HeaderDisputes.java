@@ -11,6 +11,7 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.HeaderMarker;
+import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.proto.ResultHeader;
@@ -49,7 +50,8 @@ public final class HeaderDisputes {
     WRONG_START
   }
 
-  private record Key(int host, Kind kind) {}
+  /** A wrong order from before a restart excludes nobody, so it must not hide a later one. */
+  private record Key(int host, Kind kind, boolean precedesRestart) {}
 
   private static final class Dispute {
     final SignedHeader header;
@@ -77,6 +79,7 @@ public final class HeaderDisputes {
   private final ExecutionProver prover;
   private final Map<Key, Dispute> disputes = new LinkedHashMap<>();
   private long handledEpoch;
+  private long handledRestartView;
 
   public HeaderDisputes(
       ReplicaContext context, ReplicaRole role, OrderLog order, ExecutionProver prover) {
@@ -111,7 +114,9 @@ public final class HeaderDisputes {
 
   public void handleTick() {
     long epoch = context.clusterState.getRoster().getEpoch();
-    if (epoch != handledEpoch) {
+    long restartView = context.clusterState.getGlobalState().getRestartView();
+    if (epoch != handledEpoch || restartView != handledRestartView) {
+      handledRestartView = restartView;
       handledEpoch = epoch;
       disputes.values().stream()
           .filter(dispute -> dispute.isSuspended)
@@ -126,7 +131,8 @@ public final class HeaderDisputes {
 
   /**
    * A dispute about the order outlasts its accusation. If an epoch retires an attester of the
-   * evidence's certificate, the accusation ends and the dispute resumes with a later certificate.
+   * evidence's certificate, or a restart renumbers the views, the accusation ends and the dispute
+   * resumes with a later certificate.
    */
   private boolean isFinished(Dispute dispute) {
     int host = dispute.header.getSignature().getHost();
@@ -136,7 +142,25 @@ public final class HeaderDisputes {
     }
     return context.canAccuse(host)
         ? context.clusterState.getActiveTimeMs() > dispute.expiryActiveMs
-        : kind != Kind.WRONG_ORDER && kind != Kind.UNORDERED;
+        : !isAboutOrder(kind);
+  }
+
+  private static boolean isAboutOrder(Kind kind) {
+    return kind == Kind.WRONG_ORDER || kind == Kind.UNORDERED;
+  }
+
+  private boolean precedesRestart(SignedHeader signed) {
+    return Views.mayPrecedeRollback(
+        context.clusterState.getGlobalState(), signed.getHeader().getView());
+  }
+
+  /** Returns whether a wrong order in the header would exclude or displace its signer. */
+  private boolean isOrderProvable(SignedHeader signed) {
+    HeaderSignature signature = signed.getSignature();
+    return !precedesRestart(signed)
+        || (!context.clusterState.getGlobalState().getTimeUnconfirmed()
+            && Views.hasMember(
+                role.getGroup().getView(), signature.getHost(), signature.getReplicaId()));
   }
 
   public boolean isIdle() {
@@ -148,7 +172,7 @@ public final class HeaderDisputes {
     if (!context.canAccuse(host) || !(classifyHeader(header) instanceof Kind kind)) {
       return null;
     }
-    Key key = new Key(host, kind);
+    Key key = new Key(host, kind, isAboutOrder(kind) && precedesRestart(header));
     // The start record of an old header may have expired, so a later header replaces it.
     return !(disputes.get(key) instanceof Dispute open)
             || (kind == Kind.WRONG_START
@@ -162,8 +186,7 @@ public final class HeaderDisputes {
   private @Nullable Kind classifyHeader(SignedHeader signed) {
     ResultHeader header = signed.getHeader();
     long height = header.getHeight();
-    boolean orderProvable =
-        !Views.mayPrecedeRollback(context.clusterState.getGlobalState(), header.getView());
+    boolean orderProvable = isOrderProvable(signed);
     if (ResultHeaders.isStartHeader(header)) {
       return null;
     } else if (Views.isFutureView(
