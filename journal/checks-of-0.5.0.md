@@ -19,6 +19,17 @@ A fix of 0.3.0 once stopped the main job unnoticed, so the fixes were run togeth
 
 Neither build met the target of no failed request. The load saturates this machine: the median is over twice that of the manual's runs. At 51d44e37, 14 of the 15 were sent to the liar's objects in the first 0.5 s of its lie. Copies took 8 s longer to be restored; one run does not show whether the copying of the change history causes that.
 
+A later pair of single runs failed 197 requests at 2d85d21e and 2 at 489c700d, which looked like a regression. Three alternating runs on a machine that ran nothing else did not confirm it. They read back a sample of 2,000, and had no violation or sanction of a correct host.
+
+| | 489c700d (0.4.0) | 2d85d21e |
+|---|---|---|
+| Failed requests of 120,000 | 9,874; 3; 7 | 18; 1; 5 |
+| Median latency, ms | 2,940; 1,172; 856 | 1,351; 1,112; 833 |
+| Managers' CPU time a request, ms | 10.6; 11.0; 11.5 | 11.2; 11.3; 11.7 |
+| CPU time that the host withheld, s | 1,537; 244; 67 | 194; 170; 48 |
+
+The latency follows the withheld time. Except in the first run, every failed request was sent within about a second of the lie, when the median latency doubles or triples. On [400 machines](time-breakdown.md), 2d85d21e failed none of 1.1 million.
+
 ## The simulator's counts
 
 From the `*CostTest`s, with a print statement added.

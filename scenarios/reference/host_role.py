@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import os
 import shutil
 import signal
@@ -16,11 +17,17 @@ from http import HTTPStatus
 from pathlib import Path
 
 from barriers import POLL_SECONDS, Barrier, BarrierClient, TrialError, join_trial
-from sampling import fetch_page, record_samples
+from sampling import fetch_page, record_samples, sample_machine
 from trial_files import Fault, create_empty_directory, read_faults, read_http_addresses, run_testkit
 
 STOP_TIMEOUT_SECONDS = 15
-RESULT_FILE_NAMES = ("manager.log", "metrics.jsonl.gz", "adversary.json", "profile.jfr")
+RESULT_FILE_NAMES = (
+    "manager.log",
+    "metrics.jsonl.gz",
+    "start.json",
+    "adversary.json",
+    "profile.jfr",
+)
 PROFILE_OPTION = (
     "-XX:StartFlightRecording:filename=profile.jfr,settings=none,+jdk.GCPhasePause#enabled=true,"
     "+jdk.CPUTimeSample#enabled=true,+jdk.CPUTimeSample#throttle=20ms"
@@ -134,6 +141,7 @@ def run_manager(
         PROFILE_OPTION if is_profiled else "",
     ]
     client.wait_for_release(Barrier.PRELOADED)
+    launch_sample = sample_machine()
     stop_event = threading.Event()
     with (
         (directory / "manager.log").open("w") as log,
@@ -153,6 +161,7 @@ def run_manager(
             sampler = executor.submit(record_samples, arguments.name, address, *sample_arguments)
             # Half of the coordinator's timeout, so that the error names the manager's reason.
             wait_until_ready(process, address, client, arguments.timeout_seconds / 2)
+            (directory / "start.json").write_text(json.dumps([launch_sample, sample_machine()]))
             start_ms = client.wait_for_release(Barrier.READY)
             injector = executor.submit(
                 apply_faults, process, directory, faults, start_ms, stop_event

@@ -1,4 +1,4 @@
-"""Samples one manager's metrics, and the CPU time of its threads and its machine."""
+"""Samples one manager's metrics, the CPU time of its threads, and its machine's counters."""
 
 import contextlib
 import gzip
@@ -9,12 +9,14 @@ import re
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 SAMPLE_INTERVAL_SECONDS = 2
 HTTP_TIMEOUT_SECONDS = 5
 METRIC_PATTERN = re.compile(r"^([a-z]\S*) (-?\d[\d.eE+-]*)$", re.MULTILINE)
 MACHINE_CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+SECTOR_BYTES = 512
 TICK_MS = 1000 // os.sysconf("SC_CLK_TCK")
 
 
@@ -48,17 +50,42 @@ def read_kernel_counters() -> dict[str, int]:
     }
 
 
-def read_thread_cpu_ms(process_id: int) -> Counter[str]:
-    """Sums the live threads whose names differ only in digits."""
+def read_io_counters() -> Counter[str]:
+    """Sums the machine's physical disks, and takes the network interface that has sent the most."""
+    counters: Counter[str] = Counter()
+    for device in Path("/sys/block").glob("*/device"):
+        fields = [int(field) for field in (device.parent / "stat").read_text().split()]
+        counters.update(
+            disk_read_bytes=fields[2] * SECTOR_BYTES,
+            disk_written_bytes=fields[6] * SECTOR_BYTES,
+            disk_busy_ms=fields[9],
+        )
+    interfaces = Path("/proc/net/dev").read_text().splitlines()[2:]
+    counters["sent_bytes"] = max(int(line.partition(":")[2].split()[8]) for line in interfaces)
+    return counters
+
+
+def read_task_cpu_ms(task_directories: Iterable[Path]) -> Counter[str]:
+    """Sums the live threads or processes whose names differ only in digits."""
     cpu_ms: Counter[str] = Counter()
     with contextlib.suppress(FileNotFoundError):
-        for task_directory in Path(f"/proc/{process_id}/task").iterdir():
+        for task_directory in task_directories:
             with contextlib.suppress(OSError):
                 prefix, _, suffix = (task_directory / "stat").read_text().rpartition(")")
                 user_ticks, system_ticks = map(int, suffix.split()[11:13])
-                name = re.sub(r"[-#\d]+$", "", prefix.partition("(")[2])
+                name = re.sub(r"[-#\d]+$|/.*", "", prefix.partition("(")[2])
                 cpu_ms[name] += (user_ticks + system_ticks) * TICK_MS
-    return cpu_ms
+    return +cpu_ms
+
+
+def sample_machine() -> dict[str, object]:
+    return {
+        "time_ms": round(time.time() * 1000),
+        "machine_cpu_ms": read_machine_cpu_ms(),
+        "process_cpu_ms": read_task_cpu_ms(Path("/proc").glob("[0-9]*")),
+        "kernel": read_kernel_counters(),
+        "io": read_io_counters(),
+    }
 
 
 def record_samples(
@@ -70,13 +97,10 @@ def record_samples(
             text = fetch_page(address, "/metrics")[1]
             metrics = {name: float(value) for name, value in METRIC_PATTERN.findall(text)}
             if "cordon_signature_verifications_total" in metrics:
-                sample = {
-                    "time_ms": round(time.time() * 1000),
+                sample = sample_machine() | {
                     "host": host,
                     "metrics": metrics,
-                    "machine_cpu_ms": read_machine_cpu_ms(),
-                    "kernel": read_kernel_counters(),
-                    "thread_cpu_ms": read_thread_cpu_ms(process_id),
+                    "thread_cpu_ms": read_task_cpu_ms(Path(f"/proc/{process_id}").glob("task/*")),
                 }
                 print(json.dumps(sample, separators=(",", ":")), file=output)
             stop_event.wait(SAMPLE_INTERVAL_SECONDS)

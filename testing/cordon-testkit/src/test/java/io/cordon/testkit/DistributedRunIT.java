@@ -70,6 +70,12 @@ class DistributedRunIT {
         .content()
         .contains("fetching the state from peers");
 
+    waitForSuccess(startProcess(directory + "/kit/reference/time_breakdown.py", "result"));
+    assertThat(directory.resolve("log"))
+        .content()
+        .contains("Hosts ready after the launch (4)", "Load machines that have read back (2)")
+        .containsPattern("Receipts \\(\\d+\\): median \\d+ ms");
+
     assertThat(runCommand(REPORT))
         .as("preloaded records are unexplained without --preload")
         .isEqualTo(1);

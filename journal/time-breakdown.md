@@ -1,0 +1,82 @@
+# Where the time goes
+
+**The main job mostly waits for the log's rounds. Its machines are a third to a half idle, and its tails come from slow machines.** Each figure is one trial.
+
+## The trial
+
+The build was 2d85d21e, at [full size](../docs/performance.md#method): 400 one-core machines in 40 domains, 300 objects of 7 members and 13 learners, 9,000 client keys and 20,000 requests/s. The state had 10 million prescriptions, not the reference deployment's 100 million. One domain was killed, and 30 s later another lied. **None of 1,100,193 requests failed, and all 534,499 written prescriptions read back, with no violation.**
+
+The machines' speeds differ by 2x or more, and their network runs through a tunnel on the same core.
+
+    kit/reference/time_breakdown.py OUTPUT --network-process TUNNEL
+
+## The table
+
+The shares are percent of a core: computing, sending, on disk, and idle. The rest went to other tenants (3 to 7) and to other processes, among them the sampler.
+
+| phase | limit | half | 90% | last | shares up to the 90% | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start: 400 hosts, from the launch until ready | About 2 s | 17.0 s | 25.0 s | 53.3 s | 75, 2, 0, 17 | The log's first commits | **Slower machines.** Two standbys of `d16` were never idle and lagged the log. Their domain's other hosts were half idle, waiting for their feed. |
+| A request, before the faults | 45 ms | 346 ms | | Slowest 1%: 1,292 ms | Validators 37, 15, 2, 34. Replica hosts 26, 7, 4, 53. | **Order: 222 ms**, five rounds of 44 ms. Execution: 8 ms. Others' signatures: 25 ms. | **One load machine** sent every one of the slowest 1%, nearly all within 3 s. No host logged a stall. |
+| A request, during the faults | 45 ms | 388 ms | | Slowest 1%: 1,060 ms | Validators 38, 16, 2, 34. Replica hosts 26, 7, 5, 53. | Order: 252 ms. Execution: 10 ms. Signatures: 31 ms. | **A fault.** 57% were sent in the two seconds around the liar's exclusion, which ends the epoch. |
+| A lost domain: 64 members replaced | 2 s | 3.94 s | 3.94 s | 3.94 s | As in the next row | The suspicion timeout of 4 s | No tail: one commit promotes all the learners. |
+| Its 150 copies restored, 1.35 GB | 2.7 s | 6.9 s | 10.6 s | 21.8 s | Replica hosts 28, 7, 5, 50 | That timeout, and then each host's earlier transfers | **A slower machine with more work.** The last three went to one host, which was 1% idle and lost 25% of its core to other tenants. One of them took 15.6 s, and another 1.2 s. |
+| A liar: 43 members replaced | 0.08 s | 0.11 s | 0.11 s | 0.11 s | Too short to sample | The corroborations' commit | No tail: one commit |
+| Read-back: eight load machines | 26.7 s | 27.8 s | 28.8 s | 28.8 s | Validators 34, 16, 1, 39. Replica hosts 20, 6, 5, 60. | The offered rate | Not examined; the tail is under 1 s. |
+
+Recoveries end at a log time, which trails the wall clock by a few rounds. So the liar's 0.11 s understates the wall time severalfold, and is not within twice its limit.
+
+## How the limits were counted
+
+They are estimates from [unit costs](roofline.md#unit-costs) and this trial's counters, for this design on these machines.
+
+| limit | count |
+|---|---|
+| A round: 10.5 ms | A validator verifies 39 signatures (2 ms) and exchanges 98 messages, whose tunnel and interrupts took 6.8 ms. One link adds 1 ms, and one sync 0.6 ms. |
+| A request: 45 ms | Three rounds for a commit, half a round until the next block, six further links of 1 ms, two syncs and 0.4 ms of signatures |
+| A lost domain: 2 s | A pause of 2 s must not be suspected. |
+| Its copies: 2.7 s | Those 2 s, and the fastest measured transfer of 0.7 s. There are more replica hosts than copies, so all could run at once. |
+| A liar: 0.08 s | One request that shows the lie, and one commit of the corroborations |
+| The start: 2 s | A guess of 1 s for the JVM, and 1 s to read, hash and write a host's 226 MB of states. The disk was busy for 0.2 s on the host that I checked. |
+| The read-back: 26.7 s | 534,499 reads at the offered 20,000 a second |
+| Throughput: 230,000 requests/s | A replica host executes 7.1% of all requests at 37 µs each, and one in the hottest copyset 1.5 times as many. |
+
+## How the shares were measured
+
+Each machine samples its kernel's counters every 2 s. *Computing* is the manager's CPU time without its storage threads, and includes its socket calls. *Sending* is interrupts and the tunnel's CPU time. *On disk* is I/O wait and the storage threads. At the start, threads are not told apart. The waits of a request are the proposers' `cordon_replica_*_wait_seconds_total` for each batch. They leave out the client and the wait for the next bundle, which together explain the remaining 90 ms or so.
+
+## At the limits
+
+These trials followed on the same machines, without a read-back.
+
+| trial | result | where the time went |
+|---|---|---|
+| A ramp to 64,000 requests/s in 95 s | The first request failed at 33,000. Receipts peaked near 46,000 a second, and 452,266 of 2.7 million requests failed. Five correct hosts were sanctioned. | **The tail.** At the first failures, the median replica host was 51 to 56% busy, and 10 to 13 of 280 were saturated. At the end it was 75%, and 57 were. Rounds stayed at 20 a second. The load machines themselves refused 132,385 requests, so this understates the cluster. |
+| `mixed` from 13 domains | 358,107 of 740,150 requests failed | **Waiting.** The round interval rose from 36 to 240 ms, and five exclusions each ended an epoch. Validators were 62 to 64% busy while the log made 1.5 to 2 rounds a second. See [the cause](#why-mixed-slows-the-log). |
+
+**In each of the three starts, a correct domain was convicted as silent** when the grace period ended, and in one of them two were. In the first, that domain's validator changed three times in 20 s, while handshakes between the machines timed out.
+
+The audit of `mixed` got no answer from one correct follower, and so reported a crash. That manager's log continues through the audit.
+
+### Why `mixed` slows the log
+
+A validator requests the interval at which its loop would be 70% busy, and [assumes](round-pacing.md) that all of its work is per round. With a share u of other work, the request is c / (0.7 - u) for a round's own cost c, and reaches its cap of 250 ms as u nears 0.7.
+
+| the median validator's loop, percent of its time | before | 2 to 6 s into the attack | 22 to 28 s into it |
+|---|---|---|---|
+| Rounds a second | 26 | 3.4 to 4.3 | 4.4 to 5.8 |
+| Blocks | 22 | 4 to 5 | 5 to 6 |
+| Commits | 12 | 18 | 15 to 19 |
+| Unsolicited messages and handshakes | 0 | 17 to 18 | 4 |
+
+The cost of blocks falls with the rounds. Commits cost more in each second than before, in a sixth of the rounds: votes, snapshots and placement follow time and faults, not rounds. So slower rounds relieve little, and five of them take longer than a second.
+
+## What stands in the way
+
+| aim | measured | obstacle |
+|---|---|---|
+| A request within 90 ms | 346 ms | A round takes 44 ms instead of 10.5: the median validator is busy for 29 ms, and idles while slower ones finish. A request also waits five rounds instead of 3.5. Both are coordination, so faster execution would gain under 10 ms. |
+| 115,000 requests/s | 33,000 without a failure | The slowest hosts of the hot copysets. A replica host also spends 20% of its core in its workers and event loop for 1,430 executions a second, or 140 µs each. |
+| Copies within 5.4 s | 21.8 s | A transfer stays on its host, however slow that is. |
+
+No speed work was done here.
