@@ -15,7 +15,7 @@
 | f + 1 reasons | One correct host with a local failure and f hostile ones would stay in the group, and block it. |
 | Each witness judges by its own copy | Half of the witnesses have none, and with the hostile domains they are a majority. |
 
-**What remains.** With fewer than f + 2 correct copies, the members of a failed object can still be displaced, without a purgatory. A witness cannot tell 7 correct copies that have stopped, beside 13 that deny it, from 7 hostile ones that pretend to. A hostile member can also void a signed recovery by resigning.
+**What remains.** With fewer than f + 2 correct copies, the members of a failed object can still be displaced, without a purgatory. A witness cannot tell 7 correct copies that have stopped, beside 13 that deny it, from 7 hostile ones that pretend to. Excusing f + 1 reasons unless another copy shows a header would pass `probesDisplaceNoCorrectMemberOfAFailedObjectWithThreeCorrectCopies`, but only because its hostile learners are silent: they can sign any header, and nobody can prove it wrong. It was not built. A displacement by a fenced learner [no longer voids a signed recovery](resignation-voids-recovery.md).
 
 **Test.** `FailedObjectProbeTest`, for a service that fails, one that does not return and one that diverges. All three failed without the stop reasons. The finder's script passes for a stack overflow. Its diverging variant relied on a random IV, which no longer differs between hosts, so only the simulator covers divergence.
 

@@ -1,4 +1,4 @@
-# Open: `service recover --assume-uncaptured` can discard a write
+# Partly open: `service recover --assume-uncaptured` can discard a write
 
 **Found by** a model, reading. A group with q at most f needs the option. It discards a height with a receipt if hostile members deny it and its correct endorsers have restarted or do not answer.
 
@@ -6,6 +6,8 @@
 
 **No procedure avoids the risk if two domains are silent.** Compare two runs. In one, f hostile domains and two correct ones gave a receipt, the hostile ones deny it, and the correct ones are cut off. In the other there is no receipt, and the two silent domains are hostile and never answer. All answers are equal. A recovery that ends in the second run discards the write in the first, unless some answering host can execute the height.
 
-**Not built.** If at most one domain is silent, durable records and fences at every host that has endorsed would decide it. They cost a sync before each endorsement.
+**Fix for restarts.** An endorser stores the last height that it has executed, beside that height's batch. The sync before its signature covers both, so the record costs one write of 8 bytes a height and no sync. The command also reads the signing records that learners already kept, and had ignored them. It keeps every height that one of those records names.
 
-**Test.** `ReceiptHeightsTest.aRecoveryOfACapturedGroupKeepsAHeightWhoseEndorsersHaveRestarted` is an expected failure. It shows the plan only; a fix would also give its endorser a record.
+**Still open.** The option discards a write whose correct signers are all unreachable, as shown above. Endorsers have no fence either, so a captured group can get a receipt while operators sign. A fence would have to be set on every host, and most do not follow the object, so they do not know the checkpoint that ends it. It was not built. Endorsements from before the upgrade have no record.
+
+**Tests.** `CapturedRecoveryTest` restarts the correct hosts with a service that fails in the replay. It failed without the records, both with endorsers and with learners. `ReceiptHeightsTest.aRecoveryOfACapturedGroupKeepsAHeightWhoseEndorsersHaveRestarted` was an expected failure, and its endorser now has the record.

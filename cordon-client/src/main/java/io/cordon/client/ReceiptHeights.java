@@ -3,17 +3,20 @@ package io.cordon.client;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quorums;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.EndorserResults;
+import io.cordon.protocol.proto.FencedReplica;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RecordedHeight;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.SigningRecord;
 import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +38,7 @@ public final class ReceiptHeights {
    */
   public enum Assumption {
     NONE,
-    /** Every receipt has a correct signer, or an endorser that still reports its result. */
+    /** Every receipt has a correct signer, or an endorser or learner that reports its signature. */
     UNCAPTURED,
     /**
      * A height has no receipt if no quorum of the current members, or of those of its view, has one
@@ -59,7 +63,7 @@ public final class ReceiptHeights {
             copy ->
                 copy.getReplicaId() == member.getReplicaId()
                     || copy.getSigningRecord().getReplicaIdsList().contains(member.getReplicaId()))
-        .filter(copy -> copy.hasFence() && copy.getFence().getOrderedHeight() <= headHeight)
+        .filter(copy -> isFencedAt(copy, headHeight))
         .findFirst();
   }
 
@@ -99,17 +103,69 @@ public final class ReceiptHeights {
         && !mayHaveReceipt(roster, order, statuses, copies, height, assumption)) {
       height--;
     }
-    return AbandonHeights.newBuilder()
-        .setObject(view.getObject())
-        .setFirstHeight(height + 1)
-        .setExpectedView(view.getNumber())
-        .setExpectedCertifiedHeight(fenced.getKey())
-        .build();
+    AbandonHeights.Builder action =
+        AbandonHeights.newBuilder()
+            .setObject(view.getObject())
+            .setFirstHeight(height + 1)
+            .setExpectedView(view.getNumber())
+            .setExpectedCertifiedHeight(fenced.getKey());
+    int maxUnfencedCount = countRequiredUnfenced(roster, view, assumption) - 1;
+    if (maxUnfencedCount >= 0) {
+      action
+          .setMaxUnfencedCount(maxUnfencedCount)
+          .addAllFencedReplicas(listFencedReplicas(statuses, fenced.getKey(), order.headHeight()));
+    }
+    return action.build();
+  }
+
+  /** Returns the unfenced members that a receipt of a later view needs, which can be larger. */
+  private static int countRequiredUnfenced(Roster roster, View view, Assumption assumption) {
+    return IntStream.rangeClosed(view.getReplicaCount(), Limits.MAX_REPLICA_COUNT)
+        .map(
+            replicaCount -> {
+              int quorum = Quorums.getGroupQuorum(replicaCount);
+              return assumption == Assumption.TRUSTED_MEMBERS
+                  ? quorum
+                  : Math.min(
+                      2 * quorum - replicaCount, countCorrectSigners(roster, quorum, assumption));
+            })
+        .min()
+        .orElse(0);
+  }
+
+  private static int countCorrectSigners(Roster roster, int quorum, Assumption assumption) {
+    return Math.max(assumption == Assumption.NONE ? 0 : 1, quorum - roster.getMaxFaulty());
+  }
+
+  /** Includes the learners, which keep their fence when they are promoted. */
+  private static List<FencedReplica> listFencedReplicas(
+      Map<Integer, HostStatus> statuses, long certifiedHeight, long headHeight) {
+    List<FencedReplica> replicas = new ArrayList<>();
+    new TreeMap<>(statuses)
+        .forEach(
+            (host, status) ->
+                status.getReplicasList().stream()
+                    .filter(copy -> isFencedAt(copy, headHeight))
+                    .filter(copy -> copy.getFence().getCertifiedHeight() == certifiedHeight)
+                    .mapToLong(ReplicaStatus::getReplicaId)
+                    .max()
+                    .ifPresent(
+                        replicaId ->
+                            replicas.add(
+                                FencedReplica.newBuilder()
+                                    .setReplicaId(replicaId)
+                                    .setHost(host)
+                                    .build())));
+    return replicas;
+  }
+
+  private static boolean isFencedAt(ReplicaStatus copy, long headHeight) {
+    return copy.hasFence() && copy.getFence().getOrderedHeight() <= headHeight;
   }
 
   /**
    * An abandonment also discards the heights that {@code view} orders until it is applied. Without
-   * a quorum it orders none, and the log refuses the change in a later view.
+   * a quorum it orders none, and the log checks later views.
    */
   private static boolean mayGetLaterReceipt(
       Roster roster, View view, Map<Member, ReplicaStatus> copies, Assumption assumption) {
@@ -145,14 +201,20 @@ public final class ReceiptHeights {
       Roster roster, Map<Integer, HostStatus> statuses, long height) {
     return statuses.entrySet().stream()
         .filter(entry -> roster.isActiveHost(entry.getKey()))
-        .map(entry -> entry.getValue().getEndorserResults())
+        .map(Map.Entry::getValue)
         .anyMatch(
-            results -> {
-              long index = height - results.getFirstHeight();
-              return index >= 0
-                  && index < results.getResultDigestsCount()
-                  && !results.getResultDigests((int) index).isEmpty();
-            });
+            status ->
+                hasResult(status.getEndorserResults(), height)
+                    || status.getReplicasList().stream()
+                        .anyMatch(copy -> !findSignedDigests(copy, height).isEmpty()));
+  }
+
+  private static boolean hasResult(EndorserResults results, long height) {
+    long index = height - results.getFirstHeight();
+    return height <= results.getLastExecutedHeight()
+        || (index >= 0
+            && index < results.getResultDigestsCount()
+            && !results.getResultDigests((int) index).isEmpty());
   }
 
   private static boolean mayHaveQuorumSignatures(
@@ -182,8 +244,7 @@ public final class ReceiptHeights {
     int quorum = Views.getQuorum(view);
     int vacancyCount = Math.max(0, view.getReplicaCount() - view.getMembersCount());
     return signerCount >= 2 * quorum - view.getReplicaCount()
-        || signerCount - vacancyCount
-            >= Math.max(assumption == Assumption.NONE ? 0 : 1, quorum - roster.getMaxFaulty());
+        || signerCount - vacancyCount >= countCorrectSigners(roster, quorum, assumption);
   }
 
   /** After an abandonment that kept the failure, only the height's own view has members. */
@@ -274,12 +335,15 @@ public final class ReceiptHeights {
         || !record.getReplicaIdsList().contains(member.getReplicaId())) {
       return Optional.empty();
     }
-    List<RecordedHeight> heights = record.getHeightsList();
+    return Optional.of(findSignedDigests(copy, height));
+  }
+
+  private static List<ByteString> findSignedDigests(ReplicaStatus copy, long height) {
+    List<RecordedHeight> heights = copy.getSigningRecord().getHeightsList();
     long index = heights.isEmpty() ? -1 : height - heights.getFirst().getEntry().getHeight();
-    return Optional.of(
-        index >= 0 && index < heights.size()
-            ? heights.get((int) index).getSignedDigestsList()
-            : List.of());
+    return index >= 0 && index < heights.size()
+        ? heights.get((int) index).getSignedDigestsList()
+        : List.of();
   }
 
   /**

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.ReceiptHeights.Assumption;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -82,14 +81,41 @@ class ReceiptHeightsTest {
         endorsed.toBuilder().setResultDigests(0, ByteString.EMPTY).build());
   }
 
-  /** Height 2 has a receipt, but its correct endorsers have restarted and report no result. */
+  /** Height 2 has a receipt, but its correct endorsers have restarted and have only a record. */
   @Test
-  @ExpectedFailure(
-      reason = "Endorsers keep no durable record of their results",
-      messagePattern = "last kept height")
   void aRecoveryOfACapturedGroupKeepsAHeightWhoseEndorsersHaveRestarted() {
     assertLastKeptHeight(
-        Assumption.UNCAPTURED, 40, "a a a a a a a", 2, EndorserResults.getDefaultInstance());
+        Assumption.UNCAPTURED,
+        40,
+        "a a a a a a a",
+        2,
+        EndorserResults.newBuilder().setLastExecutedHeight(2).build());
+  }
+
+  /** Host 0 is fenced at the plan's checkpoint, host 1 at another, and host 2 not at all. */
+  @ParameterizedTest
+  @CsvSource({"NONE, 7, 2, 1", "NONE, 13, 0, 1", "NONE, 40, 0, 0", "UNCAPTURED, 40, 0, 1"})
+  void laterViewsMayHaveTooFewUnfencedMembersForAReceipt(
+      Assumption assumption, int domainCount, int expectedUnfencedCount, int expectedFencedCount) {
+    View.Builder view = View.newBuilder().setReplicaCount(7);
+    view.addMembersBuilder();
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    for (int host = 0; host < 3; host++) {
+      ReplicaStatus.Builder copy = ReplicaStatus.newBuilder().setReplicaId(host);
+      if (host < 2) {
+        copy.getFenceBuilder().setCertifiedHeight(host);
+      }
+      statuses.put(host, HostStatus.newBuilder().addReplicas(copy).build());
+    }
+
+    AbandonHeights action =
+        ReceiptHeights.planAbandonment(
+            createRoster(domainCount), createOrder(view.build()), statuses, assumption);
+
+    assertThat(action.getMaxUnfencedCount()).isEqualTo(expectedUnfencedCount);
+    assertThat(action.getFencedReplicasList())
+        .hasSize(expectedFencedCount)
+        .allMatch(replica -> replica.getHost() == 0);
   }
 
   private static void assertLastKeptHeight(

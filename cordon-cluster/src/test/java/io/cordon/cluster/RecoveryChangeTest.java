@@ -2,11 +2,14 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The change of {@code cordon service recover}, for an object with one uncertified height. */
 class RecoveryChangeTest {
@@ -19,9 +22,6 @@ class RecoveryChangeTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A hostile member voids a signed recovery by resigning",
-      messagePattern = "no longer at view")
   void oneResignationVoidsNoSignedRecovery() {
     OperatorChange.Builder change = prepareRecovery();
     Member hostile = driver.getMembers(0).getLast();
@@ -29,6 +29,42 @@ class RecoveryChangeTest {
     driver.applyCommit();
 
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+  }
+
+  /** Fenced members still vote, so clients have further requests ordered. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 0, 0, ''",
+    "false, 0, 1, ''",
+    "false, 0, 0, .*with members that are not fenced.*",
+    "true, 1, 0, .*with members that are not fenced.*"
+  })
+  void aLaterViewThatOrdersARequestNeedsFencedMembers(
+      boolean fencesLearners, int hostOffset, int maxUnfencedCount, String errorPattern) {
+    OperatorChange.Builder change = prepareRecovery();
+    AbandonHeights.Builder action = change.getActionsBuilder(0).getAbandonHeightsBuilder();
+    action.setMaxUnfencedCount(maxUnfencedCount);
+    List<Member> members = driver.getMembers(0);
+    for (Member member : members) {
+      action
+          .addFencedReplicasBuilder()
+          .setReplicaId(member.getReplicaId())
+          .setHost(member.getHost());
+    }
+    for (Member learner : driver.clusterState.getGroup(0).getCandidatesList()) {
+      if (fencesLearners) {
+        action
+            .addFencedReplicasBuilder()
+            .setReplicaId(learner.getReplicaId())
+            .setHost(learner.getHost() + hostOffset);
+      }
+    }
+    Member hostile = members.getLast();
+    driver.getPayload(hostile.getDomain()).addResignedReplicaIds(hostile.getReplicaId());
+    driver.runUntil(() -> !members.containsAll(driver.getMembers(0)), 10_000);
+    driver.orderBatch(0);
+
+    assertThat(new ChangeDriver(driver).applyChange(change)).matches(errorPattern);
   }
 
   private OperatorChange.Builder prepareRecovery() {

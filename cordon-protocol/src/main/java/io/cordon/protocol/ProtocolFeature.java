@@ -94,6 +94,8 @@ public enum ProtocolFeature {
   DELAYED_REMOVALS(5),
   /** A bundled vote counts for no replica that became complete after the vote was committed. */
   CURRENT_BUNDLE_VOTERS(5),
+  /** An abandonment outlasts later views, unless unfenced members can have signed a request. */
+  LATER_RECOVERY_VIEWS(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */

@@ -174,7 +174,7 @@ public final class LostBatches {
   }
 
   /** Returns the members of {@code view} or a later one. */
-  private static List<Member> listPossibleSigners(GroupState group, long view) {
+  public static List<Member> listPossibleSigners(GroupState group, long view) {
     return Stream.concat(
             group.members.stream().map(member -> member.member),
             group.formerMembers.stream()
@@ -184,7 +184,7 @@ public final class LostBatches {
   }
 
   /** The list of former members is in view order, and evicts its oldest entry when it is full. */
-  private static boolean mayHaveEvictedSigner(GroupState group, long view) {
+  public static boolean mayHaveEvictedSigner(GroupState group, long view) {
     return group.formerMembers.size() == ViewChanges.MAX_FORMER_MEMBERS
         && group.formerMembers.getFirst().getView() >= view;
   }

@@ -194,6 +194,7 @@ public final class OperatorChanges {
       RetiredKeys.checkChange(state.cluster.getGenesis(), change.getChange());
       OperatorPlan validPlan = ChangeContext.createContext(state).createPlan(change.getChange());
       removalDelay.validateObjects();
+      new RecoveryViews(state).validateChange(change.getChange());
       plan = validPlan;
       outcome.addAllEnrolledClientIds(plan.clients.enrolledIds);
     } catch (InvalidMessageException e) {

@@ -216,7 +216,9 @@ final class OperatorPlan {
           "first_height is %d, but object %d is certified up to height %d and ordered up to %d",
           action.getFirstHeight(), action.getObject(), status.certifiedHeight(), status.height());
     }
-    if (status.view().getNumber() != action.getExpectedView()
+    boolean allowsLaterView = ProtocolFeature.LATER_RECOVERY_VIEWS.isEnabled(context.globalState());
+    if (status.view().getNumber() < action.getExpectedView()
+        || (!allowsLaterView && status.view().getNumber() != action.getExpectedView())
         || status.certifiedHeight() > action.getExpectedCertifiedHeight()) {
       throw new InvalidMessageException(
           "object %d is no longer at view %d and certified height %d, so it may have new receipts; run 'cordon service recover' again",

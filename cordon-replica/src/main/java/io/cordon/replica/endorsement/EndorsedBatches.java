@@ -5,6 +5,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
@@ -36,6 +37,7 @@ final class EndorsedBatches {
   private final ReplicaContext context;
   private final Storage storage;
   private final int object;
+  private final StorageKey executedHeightKey;
 
   /** Each offer allows one request. */
   private final Set<Integer> offeredHosts = new HashSet<>();
@@ -54,6 +56,7 @@ final class EndorsedBatches {
     this.context = context;
     this.object = object;
     storage = context.environment.getLogStorage();
+    executedHeightKey = new StorageKey(Table.ENDORSED_HEIGHTS, object, 0);
   }
 
   static Batch decodeBatch(OrderEntry entry, HeightProof proof) throws InvalidMessageException {
@@ -94,6 +97,26 @@ final class EndorsedBatches {
     }
   }
 
+  /**
+   * Stores the batch of an executed height, and that the host can have endorsed it. After a restart
+   * the service may give no result, so only that record shows a recovery a possible receipt.
+   */
+  void storeExecuted(OrderEntry entry, Batch batch) {
+    storeBatch(entry, batch);
+    if (entry.getHeight() > Math.max(settledHeight, getLastExecutedHeight())) {
+      storage.put(executedHeightKey, Digests.encodeLong(entry.getHeight()));
+    }
+  }
+
+  /**
+   * Returns the last height of {@link #storeExecuted} in any process, or 0 once all are settled.
+   */
+  long getLastExecutedHeight() {
+    return storage.get(executedHeightKey) instanceof ByteString bytes
+        ? bytes.asReadOnlyByteBuffer().getLong()
+        : 0;
+  }
+
   void deleteSettled(long newSettledHeight) {
     if (newSettledHeight > settledHeight) {
       settledHeight = newSettledHeight;
@@ -103,6 +126,9 @@ final class EndorsedBatches {
         storage.deleteRange(Table.ENDORSED_ENTRIES, object, 0, settledHeight);
         storage.deleteRange(Table.ENDORSED_BATCHES, object, 0, settledHeight);
         lastHeight = lastHeight > settledHeight ? lastHeight : 0;
+        if (isEmpty()) {
+          storage.delete(executedHeightKey);
+        }
       }
     }
   }

@@ -198,7 +198,7 @@ final class ObjectEndorser {
   }
 
   EndorserResults createResults() {
-    return chain.createResults(attemptedHeight);
+    return chain.createResults(attemptedHeight, batches.getLastExecutedHeight());
   }
 
   long getCopyBytes() {
@@ -447,7 +447,7 @@ final class ObjectEndorser {
     // A copy that was dropped during the execution stays dropped.
     copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
-    batches.storeBatch(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
+    batches.storeExecuted(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
     changes.recordBlock(execution.changeBlock());
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);

@@ -91,7 +91,7 @@ final class TrustedChain {
   }
 
   /** {@code attemptedHeight} is that of the latest execution, with or without a result. */
-  EndorserResults createResults(long attemptedHeight) {
+  EndorserResults createResults(long attemptedHeight, long lastExecutedHeight) {
     long height = certifiedRoots.isEmpty() ? 1 : certifiedRoots.lastKey() + 1;
     EndorserResults.Builder results = EndorserResults.newBuilder().setFirstHeight(height);
     for (; headers.get(height) instanceof ResultHeader header; height++) {
@@ -100,7 +100,7 @@ final class TrustedChain {
     if (height == attemptedHeight) {
       results.addResultDigests(ByteString.EMPTY);
     }
-    return results.build();
+    return results.setLastExecutedHeight(lastExecutedHeight).build();
   }
 
   /** Returns the certified or computed state root at {@code height}, or null. */

@@ -68,9 +68,15 @@ public final class BoundsChecker {
 
   private static long getKeyLimit(Table table, long copyFactor) {
     return switch (table) {
-      case CONSENSUS_STATE, STORE_OWNER, CONSENSUS_SNAPSHOTS, FEED_POSITION, STATE_PROOF -> 1;
+      case CONSENSUS_STATE,
+          STORE_OWNER,
+          CONSENSUS_SNAPSHOTS,
+          FEED_POSITION,
+          STATE_PROOF,
+          HISTORY_PROOF ->
+          1;
       case CONSENSUS_EPOCHS, EVIDENCE, LISTED_EVIDENCE -> 100;
-      case REPLICA_STATE, REPLICA_SNAPSHOTS -> 100 * copyFactor;
+      case REPLICA_STATE, REPLICA_SNAPSHOTS, ENDORSED_HEIGHTS -> 100 * copyFactor;
       case CONSENSUS_BLOCKS, MANAGEMENT_HISTORY -> 2_500;
       case REPLICA_BATCHES, REPLICA_ORDER, ENDORSED_BATCHES, ENDORSED_ENTRIES, PROPOSED_BATCHES ->
           5_000;
