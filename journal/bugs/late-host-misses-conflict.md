@@ -11,8 +11,11 @@ A model broke the first fix: a former standby preferred the state of its demotio
 
 **Rejected on paper.** Telling operators to start a rolled-back standby gives the backup the other history's clients. A backup that starts from the genesis file would revive revoked keys.
 
-**Still open.** Only that host halts. The others continue without the writes until operators react to its exit, because no domain believes one host of another, and the stored cluster state says nothing about timelines. Making them halt needs a certificate of a commit after the fork on every host, which was not built. `RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` is the expected failure.
+**Only that host halted.** The others went on without the writes, because no domain believes one host of another, and the stored cluster state says nothing about timelines. Now the feed carries each certified consensus state once, and a host stores it until one covers its last order entry (`FeedPosition`). After a conflict the host takes no page, sends that proof to its standbys, and halts 500 ms later. They treat it as they treat a standby's, so a hostile host gains nothing: it needs a certificate of f + 1 domains that contradicts the log.
+`RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` was the expected failure, and now also names every standby. `replicaHostsHaltWithoutEvidenceIfAllStandbysAreRolledBack` required that the standbys keep running, and now requires that they halt. `aReplicaHostThatReturnsLateHaltsAtEachStart` starts them again with that host.
+
+**What remains.** A lost history that ended before its first certificate, within about 2 s of the fork, halts only the returning host. So does a certificate with a hostile domain's invalid signature. Reports of f + 1 domains' hosts were not built, because one surviving host would not suffice.
 
 **Tests.** `RollbackTest.aReplicaHostThatReturnsLateHaltsAtEachStart` and `BackupWithoutValidatorTest.theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange` failed without the fixes. Both of the finder's scripts pass.
 
-**Cost.** One unsynced record of about 50 bytes for each page with order entries, and about 16 bytes a page for each timeline. Each host downloads the cluster state after a start, an epoch or an operator change, and hourly. The data directory has two new tables, so an earlier release refuses it. After `--resume-after-state-loss`, a host that saw commits which the resumed log lacks now halts at every start, not only while it runs.
+**Cost.** One unsynced record of about 50 bytes for each page with order entries, and about 16 bytes a page for each timeline. Each host downloads the cluster state after a start, an epoch or an operator change, and hourly. The data directory has three new tables, so an earlier release refuses it. After `--resume-after-state-loss`, a host that saw commits which the resumed log lacks now halts at every start, not only while it runs, and halts the standbys if it has a certificate of those commits. The proof costs one message part and one record of a few KB for each host and certificate, and a sync when the host becomes idle.

@@ -18,6 +18,9 @@ final class FeedCursor {
   /** The last commit examined; those after {@link #sentIndex} held nothing for the host. */
   long scannedIndex;
 
+  /** The commit of the last history proof sent. */
+  long proofIndex;
+
   long lastHeartbeatMs;
   long lastPageMs = Long.MIN_VALUE / 2;
 
@@ -37,6 +40,7 @@ final class FeedCursor {
   void rewindTo(long commitIndex) {
     sentIndex = commitIndex;
     scannedIndex = commitIndex;
+    proofIndex = 0;
     lastPageMs = Long.MIN_VALUE / 2;
     lastUpdateMs = Long.MIN_VALUE / 2;
   }

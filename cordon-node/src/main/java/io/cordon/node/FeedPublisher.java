@@ -119,6 +119,11 @@ final class FeedPublisher {
     if (page.getUpdatesCount() > 0 || idleMs >= FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
       cursor.lastPageMs = nowMs;
       page.addAllMissingDomains(missingDomains);
+      if (page.getHistoryProof().getCommitIndex() > cursor.proofIndex) {
+        cursor.proofIndex = page.getHistoryProof().getCommitIndex();
+      } else {
+        page.clearHistoryProof();
+      }
       environment
           .getNetwork()
           .send(

@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.consensus.HistoryProof;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.node.proto.FeedPage;
 import io.cordon.node.proto.Heartbeat;
@@ -16,6 +17,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
+import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,6 +62,7 @@ final class FeedSubscriber {
   private long validatorTerm;
   private long minBlockIntervalMs;
   private boolean historyConfirmed;
+  private boolean halting;
   private long lastUpdateMs;
   private long nextResendMs = Long.MIN_VALUE;
 
@@ -161,13 +164,16 @@ final class FeedSubscriber {
     callbacks.forEach(callback -> callback.accept(state));
   }
 
-  void onPage(int sender, FeedPage page) {
+  /** Calls {@code onConflict}, and halts, if {@code page} contradicts this host's history. */
+  void onPage(int sender, FeedPage page, Consumer<HistoryProof> onConflict) {
+    boolean wasConfirmed = historyConfirmed;
+    if (!tryAcceptHistory(page, onConflict)) {
+      return;
+    }
     boolean validatorChanged =
         !validatorHost.equals(OptionalInt.of(sender)) || validatorTerm != page.getTerm();
     validatorHost = OptionalInt.of(sender);
     validatorTerm = page.getTerm();
-    boolean wasConfirmed = historyConfirmed;
-    checkHistory(page);
     minBlockIntervalMs = page.getMinBlockIntervalMs();
     submissions.setBlockTimes(page.getBlockDelayMs(), page.getBlockIntervalMs());
     applyUpdates(page);
@@ -176,9 +182,26 @@ final class FeedSubscriber {
     }
   }
 
-  private void checkHistory(FeedPage page) {
-    boolean current = position.advanceToPage(page);
-    historyConfirmed = !page.getColdStart() && (historyConfirmed || current);
+  /** After a conflict the host takes no page, and runs only until its proof has been sent. */
+  private boolean tryAcceptHistory(FeedPage page, Consumer<HistoryProof> onConflict) {
+    if (halting) {
+      return false;
+    }
+    try {
+      boolean current = position.advanceToPage(page);
+      historyConfirmed = !page.getColdStart() && (historyConfirmed || current);
+      return true;
+    } catch (HistoryConflictException conflict) {
+      halting = true;
+      historyConfirmed = false;
+      onConflict.accept(position.findProof().orElseThrow(() -> conflict));
+      environment.schedule(
+          HistoryProof.HALT_DELAY_MS,
+          () -> {
+            throw conflict;
+          });
+      return false;
+    }
   }
 
   private void applyUpdates(FeedPage page) {

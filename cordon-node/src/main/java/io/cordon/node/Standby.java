@@ -11,6 +11,7 @@ import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.ConsensusStatus;
+import io.cordon.consensus.HistoryProof;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.host.ConsensusLog;
 import io.cordon.evidence.EvidenceBuilders;
@@ -162,6 +163,10 @@ final class Standby implements LogApplication {
         log.recordObserverRole(update.getLogTimeMs());
       }
     }
+  }
+
+  void presentHistoryProof(HistoryProof proof) {
+    log.presentHistoryProof(proof);
   }
 
   void setDraining(boolean draining) {
@@ -376,8 +381,9 @@ final class Standby implements LogApplication {
 
   private FeedPage.Builder createFeedPage() {
     BlockForecast forecast = log.forecastBlocks();
-    return FeedPage.newBuilder()
-        .setBlockDelayMs((int) forecast.delayMs())
+    FeedPage.Builder page = FeedPage.newBuilder();
+    log.findHistoryProof().map(FeedPosition::encodeProof).ifPresent(page::setHistoryProof);
+    return page.setBlockDelayMs((int) forecast.delayMs())
         .setBlockIntervalMs((int) forecast.intervalMs())
         .setMinBlockIntervalMs((int) forecast.minIntervalMs())
         .setColdStart(log.isColdStarting())

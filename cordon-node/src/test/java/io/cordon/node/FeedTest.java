@@ -169,7 +169,7 @@ class FeedTest {
       FeedMessage message = Messages.parseTrusted(FeedMessage.parser(), bytes);
       if (message.hasPage()) {
         pages.add(message.getPage());
-        feed.onPage(host, message.getPage());
+        feed.onPage(host, message.getPage(), _ -> {});
       } else {
         publisher.onHeartbeat(host, message.getHeartbeat());
       }

@@ -121,6 +121,10 @@ public final class Certifier {
     return changed ? certified : null;
   }
 
+  public @Nullable LogCheckpoint getCertified() {
+    return certified;
+  }
+
   public boolean hasUnattestedCheckpoint() {
     return !checkpoints.isEmpty() && !checkpoints.getLast().isAttestedBy(context.domain());
   }

@@ -28,6 +28,7 @@ public final class LogCheckpoint {
   public final @Nullable Membership nextMembership;
 
   private final Map<Integer, Attestation> attestationsByDomain = new TreeMap<>();
+  private @Nullable ByteString encodedManifest;
 
   public LogCheckpoint(
       ConsensusState.Builder consensus,
@@ -71,6 +72,14 @@ public final class LogCheckpoint {
         .setStatement(statement)
         .addAllAttestations(attestationsByDomain.values())
         .build();
+  }
+
+  /** Returns the encoded manifest, with the unverified attestations at the first call. */
+  public ByteString encodeManifest() {
+    if (encodedManifest == null) {
+      encodedManifest = buildSnapshot(buildCertificate()).getManifest().toByteString();
+    }
+    return encodedManifest;
   }
 
   public Snapshot buildSnapshot(CommitCertificate certificate) {

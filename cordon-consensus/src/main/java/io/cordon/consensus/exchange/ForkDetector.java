@@ -1,5 +1,6 @@
 package io.cordon.consensus.exchange;
 
+import io.cordon.consensus.HistoryProof;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.commit.Timelines;
 import io.cordon.consensus.log.LocalLog;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class ForkDetector {
   /** A conflict lapses after this time, in which its domain gets one reply and one verification. */
   private static final int CONFLICT_LIFETIME_MS = 5_000;
-
-  /** The time for the last messages to leave, so that the other hosts halt too. */
-  private static final int HALT_DELAY_MS = 500;
 
   private static final int MAX_MANIFESTS = 2;
   private static final int MAX_EPOCH_CHANGE_BYTES = 1 << 20;
@@ -128,6 +126,21 @@ public final class ForkDetector {
         List.of());
   }
 
+  /** The standbys halt only if {@code manifest} contradicts them, and then forward it. */
+  public void presentManifest(SnapshotManifest manifest) {
+    EpochChain chain = log.getChain();
+    try {
+      SnapshotManifest minimal =
+          manifest.toBuilder()
+              .setCertificate(chain.minimizeCertificate(manifest.getCertificate()))
+              .build();
+      peers.sendToOwnStandbys(
+          Channel.CONSENSUS, createReport(List.of(minimal), chain.getChangesAfter(0)));
+    } catch (InvalidMessageException _) {
+      // Hostile domains can attest with invalid signatures. Only this host halts then.
+    }
+  }
+
   private @Nullable SnapshotManifest findContradictingManifest(ConsensusMessage message) {
     List<SnapshotManifest> manifests = message.getHistoryConflict().getManifestsList();
     for (int index = 0; index < Math.min(manifests.size(), MAX_MANIFESTS); index++) {
@@ -144,7 +157,7 @@ public final class ForkDetector {
     peers.sendToValidators(createReport(otherManifests, changes));
     peers.sendToOwnStandbys(Channel.CONSENSUS, createReport(otherManifests, changes));
     environment.schedule(
-        HALT_DELAY_MS,
+        HistoryProof.HALT_DELAY_MS,
         () -> {
           throw new HistoryConflictException(reason);
         });

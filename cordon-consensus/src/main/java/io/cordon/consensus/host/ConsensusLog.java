@@ -3,6 +3,7 @@ package io.cordon.consensus.host;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.ConsensusStatus;
+import io.cordon.consensus.HistoryProof;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.TimelinePosition;
 import io.cordon.consensus.commit.Committer;
@@ -12,10 +13,12 @@ import io.cordon.consensus.exchange.Peers;
 import io.cordon.consensus.intake.BlockSource;
 import io.cordon.consensus.log.LocalLog;
 import io.cordon.consensus.proto.Progress;
+import io.cordon.consensus.proto.SnapshotManifest;
 import io.cordon.consensus.validator.ColdStart;
 import io.cordon.consensus.validator.RoundInterval;
 import io.cordon.consensus.validator.Validator;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
@@ -27,6 +30,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -141,6 +145,20 @@ public final class ConsensusLog {
   public List<TimelinePosition> listTimelinePositions() {
     Committer committer = log.getCurrent().committer;
     return committer.getTimelines().listPositions(committer.getCommitIndex());
+  }
+
+  /** Returns the proof of the latest certified commit of the current epoch. */
+  public Optional<HistoryProof> findHistoryProof() {
+    return Optional.ofNullable(log.getCurrent().certifier.getCertified())
+        .map(
+            checkpoint ->
+                new HistoryProof(checkpoint.state.getCommitIndex(), checkpoint.encodeManifest()));
+  }
+
+  /** Sends a proof of a history that the feed contradicts to this domain's standbys. */
+  public void presentHistoryProof(HistoryProof proof) {
+    handler.forkDetector.presentManifest(
+        Messages.parseTrusted(SnapshotManifest.parser(), proof.encoding()));
   }
 
   /** Returns whether this validator waits for the other domains to confirm its stored commits. */

@@ -10,7 +10,6 @@ import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.HostFailureException;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -122,7 +121,7 @@ class RollbackTest {
 
     assertThat(outcomes).singleElement().isNotInstanceOf(Outcome.Certified.class);
     assertThat(evidenceMessageCount).isZero();
-    assertThat(haltedHosts).hasSize(7).noneMatch(roster::isStandby);
+    assertThat(haltedHosts).hasSameSizeAs(hosts);
   }
 
   @ParameterizedTest
@@ -139,20 +138,21 @@ class RollbackTest {
 
     for (int start = 0; start < 2; start++) {
       haltedHosts.clear();
-      startHosts(List.of(survivor), false);
+      // Its first start has halted the standbys too.
+      startHosts(cluster.getHosts().stream().filter(host -> !host.isRunning()).toList(), false);
       runForMs(10_000);
       assertThat(haltedHosts).as("halted hosts").contains(survivor.getIndex());
     }
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A host that is no standby cannot prove its history to other domains.",
-      messagePattern = "halted hosts")
   void aReplicaHostWithALostHistoryHaltsTheOtherHostsToo() {
     startHosts(List.of(continueWithoutSurvivor()), false);
     runForMs(10_000);
-    assertThat(haltedHosts).as("halted hosts").hasSizeGreaterThan(1);
+    assertThat(haltedHosts)
+        .as("halted hosts")
+        .hasSizeGreaterThan(1)
+        .contains(0, 2, 4, 6, 8, 10, 12);
   }
 
   /** Rolls back all hosts but one, and runs until they have pruned the heights of the fork. */
