@@ -8,6 +8,6 @@
 
 **Test.** `HostReportTest.addedHostsBecomeTheStandbysOfTwoDomainsOnlyAfterTheyAreHeard` failed without it. `ChangeDriver` now reports added hosts, as a validator does.
 
-**Not covered.** A host of the genesis that has never started counts as up during the cluster's first grace period.
+**Hosts of the genesis.** One that has never started counts as up during the cluster's first grace period, as does one that has not returned after a restart of the cluster. The log cannot tell, because a host without a copy submits nothing. So `prepare` and `submit` count a new standby that does not answer them as down. `RunningCopyChecksTest.hostsThatDoNotAnswerBecomeTheStandbysOfOnlyFDomains` failed without that. An operator who cannot reach the new standbys of over f domains needs `--allow-stall`.
 
 **Cost.** An added host gets copies only after it has started.

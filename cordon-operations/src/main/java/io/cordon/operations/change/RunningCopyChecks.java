@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.View;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ public final class RunningCopyChecks {
 
     validateRestores(context, change, statuses);
     Roster roster = context.planRoster(change);
+    validateNewStandbys(context, change, roster, statuses);
     validateHistoryHolders(context.roster(), roster, statuses);
     Set<Integer> affectedObjects =
         statuses.entrySet().stream()
@@ -48,6 +50,33 @@ public final class RunningCopyChecks {
         validateRemainingMembers(object.view(), roster, statuses);
       }
     }
+  }
+
+  /**
+   * In a grace period the log counts a host as up although it has not started. So this repeats the
+   * log's checks, with the new standbys that do not answer as down.
+   */
+  private static void validateNewStandbys(
+      ChangeContext context,
+      OperatorChange change,
+      Roster planned,
+      Map<Integer, HostStatus> statuses)
+      throws InvalidMessageException {
+    Roster current = context.roster();
+    List<Integer> silentHosts =
+        IntStream.range(0, current.getHostCount())
+            .filter(host -> planned.isStandby(host) && !current.isStandby(host))
+            .filter(host -> !statuses.containsKey(host))
+            .boxed()
+            .toList();
+    new ChangeContext(
+            context.parameters(),
+            current,
+            context.globalState().toBuilder().addAllDownHosts(silentHosts).build(),
+            context.clients(),
+            context.objects(),
+            context.runningDomains())
+        .validateChange(change);
   }
 
   /** A holder can return while operators sign a restore. */

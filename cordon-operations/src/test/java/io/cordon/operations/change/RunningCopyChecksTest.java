@@ -89,6 +89,25 @@ class RunningCopyChecksTest {
     assertThatThrownBy(this::validateChange).hasMessageContaining("evidence of all exclusions");
   }
 
+  /** The log has reported no host as down, as in the first grace period. */
+  @Test
+  void hostsThatDoNotAnswerBecomeTheStandbysOfOnlyFDomains() {
+    change.clear();
+    for (int domain = 0; domain < 2; domain++) {
+      int host = roster.getActiveHosts(domain).getLast();
+      assertThatCode(this::validateChange).doesNotThrowAnyException();
+      change
+          .addActionsBuilder()
+          .getSetStandbysBuilder()
+          .setDomain(roster.getDomain(domain).getName())
+          .addHosts(roster.getHost(host).getName());
+      assertThatCode(this::validateChange).doesNotThrowAnyException();
+      statuses.remove(host);
+    }
+
+    assertThatThrownBy(this::validateChange).hasMessageStartingWith("the log would need 3 of 4");
+  }
+
   private void validateChange() throws InvalidMessageException {
     ObjectStatus object =
         new ObjectStatus(
