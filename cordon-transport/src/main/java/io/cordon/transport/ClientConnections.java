@@ -19,6 +19,8 @@ import java.util.function.BiConsumer;
  *
  * <p>An open connection loses no reply to a full queue. A client's calls wait while it has a
  * backlog of replies, and a full shared budget closes the connection with the oldest unsent reply.
+ * No connection has an exempt share of that budget or of the {@link BufferBudget}, because a caller
+ * chooses the number of its connections.
  */
 final class ClientConnections {
   private static final long MAX_BACKLOG_BYTES = 4L << 20;
@@ -32,6 +34,7 @@ final class ClientConnections {
   private final BiConsumer<ClientConnection, ByteString> receiver;
   private final ByteBudget inboundBudget = new ByteBudget(32 << 20);
   private final ByteBudget outboundBudget = new ByteBudget(128 << 20);
+  private final BufferBudget bufferBudget = new BufferBudget(64 << 20);
   private final SequencedSet<Client> clientsByLastUse = new LinkedHashSet<>();
   private final Map<Long, Source> sources = new HashMap<>();
   private long nextId;
@@ -68,12 +71,11 @@ final class ClientConnections {
   }
 
   private void closeClientWithOldestReply() {
-    counters.rejectedConnections().accept(1);
     Collections.min(
             clientsByLastUse,
             Comparator.comparingLong(
                 client -> client.connection.getOutboundQueue().getFirstSequenceNumber()))
-        .close();
+        .rejectClient();
   }
 
   private static int getMaxInboundBytes(Channel channel) {
@@ -138,6 +140,18 @@ final class ClientConnections {
     @Override
     public boolean isInputPaused() {
       return connection.getOutboundQueue().getQueuedBytes() > MAX_BACKLOG_BYTES;
+    }
+
+    @Override
+    public Runnable reserveBuffer(int byteCount) {
+      return bufferBudget.reserveBuffer(byteCount, this::rejectClient);
+    }
+
+    private void rejectClient() {
+      if (clientsByLastUse.contains(this)) {
+        counters.rejectedConnections().accept(1);
+        close();
+      }
     }
 
     @Override

@@ -43,6 +43,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     default boolean isInputPaused() {
       return false;
     }
+
+    /** Counts a socket buffer until the returned action runs. It may close the connection. */
+    default Runnable reserveBuffer(int byteCount) {
+      return () -> {};
+    }
+  }
+
+  private record InputBuffer(ByteBuf bytes, Runnable releaseAction) {
+    void releaseBuffer() {
+      bytes.release();
+      releaseAction.run();
+    }
   }
 
   private final IoLoop loop;
@@ -53,7 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final FrameDecoder decoder;
   private final OutboundQueue outbound;
   private final AcknowledgementMonitor acknowledgements;
-  private final Queue<ByteBuf> input = new ArrayDeque<>();
+  private final Queue<InputBuffer> input = new ArrayDeque<>();
   private final long establishedAtMs = IoLoop.getMonotonicTimeMs();
 
   /** The bytes that were read since {@link #input} was last empty. */
@@ -118,7 +130,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     counters.droppedMessages().accept(outbound.discardMessages());
     counters.closedConnections().accept(1);
     decoder.reset();
-    input.forEach(ByteBuf::release);
+    input.forEach(InputBuffer::releaseBuffer);
     input.clear();
     closeSocket();
     listener.onClosed(this);
@@ -126,13 +138,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    InputBuffer buffer =
+        new InputBuffer((ByteBuf) bytes, listener.reserveBuffer(((ByteBuf) bytes).capacity()));
     if (closed) {
-      ((ByteBuf) bytes).release();
+      buffer.releaseBuffer();
       return;
     }
-    int byteCount = ((ByteBuf) bytes).readableBytes();
+    int byteCount = buffer.bytes().readableBytes();
     addOverhead(-byteCount - byteCount / 16);
-    input.add((ByteBuf) bytes);
+    input.add(buffer);
     readAheadBytes += byteCount;
     submitNextTask();
   }
@@ -202,7 +216,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Channel readNextChannel() throws InvalidMessageException {
     Channel channel = null;
     while (channel == null && !input.isEmpty()) {
-      channel = decoder.decodeHeader(input.element());
+      channel = decoder.decodeHeader(input.element().bytes());
       releaseConsumedBuffer();
     }
     return channel;
@@ -230,7 +244,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
           progress = FrameDecoder.Progress.NEEDS_MEMORY;
           break;
         }
-        progress = decoder.decodeFrame(input.isEmpty() ? Unpooled.EMPTY_BUFFER : input.element());
+        progress =
+            decoder.decodeFrame(input.isEmpty() ? Unpooled.EMPTY_BUFFER : input.element().bytes());
         releaseConsumedBuffer();
         if (progress != FrameDecoder.Progress.NEEDS_INPUT || input.isEmpty()) {
           break;
@@ -260,8 +275,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void releaseConsumedBuffer() {
-    if (!input.isEmpty() && !input.element().isReadable()) {
-      input.remove().release();
+    if (!input.isEmpty() && !input.element().bytes().isReadable()) {
+      input.remove().releaseBuffer();
     }
   }
 
@@ -311,10 +326,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ByteBuf buffer = socket.alloc().directBuffer(capacity, capacity);
       int messageCount = outbound.writeFrames(buffer);
       counters.sentBytes().accept(buffer.readableBytes());
+      Runnable releaseAction = listener.reserveBuffer(capacity);
       socket
           .write(buffer)
           .addListener(
               write -> {
+                releaseAction.run();
                 if (write.isSuccess()) {
                   acknowledgements.onDataWritten();
                 } else {

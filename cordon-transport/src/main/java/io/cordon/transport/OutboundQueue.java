@@ -45,16 +45,15 @@ final class OutboundQueue {
   /** Returns whether {@code message} fits in this queue but not in the shared budget. */
   boolean exceedsSharedBudget(ByteString message) {
     long costBytes = getCostBytes(message);
-    long newBytes = queuedBytes + costBytes;
-    return newBytes > GUARANTEED_BYTES
-        && newBytes <= limits.maxQueuedBytes()
+    return queuedBytes + costBytes <= limits.maxQueuedBytes()
         && !limits.outboundBudget().hasCapacity(costBytes);
   }
 
   /** Returns false if the queue is full. */
   boolean offerMessage(Channel channel, ByteString message) {
     long newBytes = queuedBytes + getCostBytes(message);
-    if (newBytes > limits.maxQueuedBytes() || exceedsSharedBudget(message)) {
+    if (newBytes > limits.maxQueuedBytes()
+        || (newBytes > GUARANTEED_BYTES && exceedsSharedBudget(message))) {
       return false;
     }
     frames.add(new Frame(channel, message, limits.outboundBudget().getReservationCount()));

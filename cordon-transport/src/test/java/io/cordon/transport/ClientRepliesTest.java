@@ -40,12 +40,7 @@ class ClientRepliesTest {
   @Test
   void clientsThatDoNotReadCauseNoLostReplyForAnotherClient() throws Exception {
     ClientConnection connection = connectClient(client);
-    for (int index = 0; index < 4; index++) {
-      TestClient stalledClient = network.startClient();
-      ClientConnection stalledConnection = connectClient(stalledClient);
-      pauseClient(stalledClient);
-      sendReplies(stalledConnection, LARGE_REPLY, 1);
-    }
+    fillSharedBudget();
 
     sendReplies(connection, createMessage(1_000), 1_000);
 
@@ -85,6 +80,26 @@ class ClientRepliesTest {
     assertThat(host.getMetric("client_connections")).isZero();
     assertThat(host.getMetric("queued_bytes")).isZero();
     assertThat(takeNext(client.failedHosts)).isZero();
+  }
+
+  @Test
+  void aShortQueueIsNotExemptFromTheSharedBudget() throws Exception {
+    ClientConnection connection = connectClient(client);
+    fillSharedBudget();
+
+    sendReplies(connection, createMessage(64 << 10), 1);
+
+    assertThat(countRepliesBeforeEcho()).as("replies received").isEqualTo(1);
+    assertThat(host.getMetric("client_connections")).isEqualTo(4);
+  }
+
+  private void fillSharedBudget() throws InterruptedException {
+    for (int index = 0; index < 4; index++) {
+      TestClient stalledClient = network.startClient();
+      ClientConnection stalledConnection = connectClient(stalledClient);
+      pauseClient(stalledClient);
+      sendReplies(stalledConnection, LARGE_REPLY, 1);
+    }
   }
 
   private ClientConnection connectClient(TestClient caller) throws InterruptedException {
