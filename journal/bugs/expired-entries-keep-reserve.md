@@ -17,5 +17,8 @@ On a low disk, a state that has shrunk by 1 MiB becomes a version. Whether a ser
 **Tests.** In `DiskSpaceTest`, `aHostWhoseReserveIsTakenByExpiredEntriesServesAgain` and `requestsThatWriteLargeValuesFreeTheSpaceOfExpiredEntriesToo` failed without the fix.
 `aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests` checks that the exemption ends.
 
+**On real processes,** once at 60be40d6: four hosts with 128 MiB stored 83 MB of expiring values, and all were short. About 14 s after the expiry all were ready, after 10 s of reads with 41 receipts.
+The script of the [reserve's own bug](page-garbage-fills-disk.md) still passes.
+
 **Cost.** A field of `Batch`, which earlier releases discarded before they hashed a batch, so their heights replay as they ran. Hosts with space do not set it.
 A hostile proposer can make a batch purge 2 MiB, which counts as its execution units. Without any requests, nothing is purged.
