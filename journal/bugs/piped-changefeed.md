@@ -18,13 +18,13 @@ The first fix took a socket, which is what Node.js gives a child, for always emp
 | A warning | Loses the same lines |
 | Refuse `--cursor` with a pipe | The only way to exclude every loss, but it breaks each program that captures the output, which is the common use |
 | Store only what has left the pipe | A reader's own buffer, 8 KiB in Python, and each later stage of a pipeline still lose theirs |
-| Store only at the end | After a crash, a follower's cursor would be older than the history |
-| Stay 1 MiB or 10 minutes behind, and catch up at an orderly end | **Chosen** |
+| Store only at the end | **Chosen**, although after a crash a follower's cursor can be older than the history. That is an error, and no silent loss. |
+| Stay 1 MiB or 10 minutes behind, and catch up at an orderly end | Chosen first, and wrong. A model lost 10 of 10 claims in the output buffer of a `jq` filter, which empties only when the filter's own output fills it. It now needs `--unbuffered-reader`. |
 
 The last newline of a write is sent only when the pipe is empty. A sequential reader takes it with a further read, which shows that it has processed the earlier lines. A reader that closes its end first makes the command exit 1.
 
-**What remains.** A reader that takes the last line, or a later stage that holds lines, and fails after the command has ended. No writer can see that: until the writer's exit, such a run equals one in which the reader succeeds, and there the cursor must advance, or every run would repeat all lines. Only the caller knows the pipeline's status, so the manual shows how to commit the cursor on it.
+**What remains.** A reader that takes the last line, or a later stage that holds lines, and fails after the command has ended. No writer can see that: until the writer's exit, such a run equals one in which the reader succeeds, and there the cursor must advance, or every run would repeat all lines. Only the caller knows the pipeline's status, so the manual shows how to commit the cursor on it. Its first recipe skipped the lines of a failed first run, because `cp` had no source and the advanced copy stayed. A model found that too.
 
-**Tests.** `PipeSinkTest`. In `ConsumerFaultIT`, `linesThatAPipesReaderHadNotProcessedAreRepeated`, `sigtermRepeatsNoLineForASlowReader`, `aLinkedCursorAdvancesItsTarget` and `anIntervalThatHasNotEndedIsAnError` failed without the fixes. The finders' four scripts pass.
+**Tests.** `PipeSinkTest`. In `ConsumerFaultIT`, `linesThatAPipesReaderHadNotProcessedAreRepeated`, `sigtermRepeatsNoLineForASlowReader`, `aRunningFeedPassesOnlyTheLinesOfAnUnbufferedReader`, `theManualsPipelineRepeatsTheLinesOfAFailedFirstRun`, `aLinkedCursorAdvancesItsTarget` and `anIntervalThatHasNotEndedIsAnError` failed without the fixes. The finders' four scripts pass.
 
-**Cost.** With a pipe, a crash repeats up to 1 MiB or 10 minutes of lines instead of 5 s, and an exit takes 250 ms longer. A caller that waits for the exit before it reads the pipe now waits for ever, as it did with over 64 KiB.
+**Cost.** With a pipe, a crash repeats the whole run instead of 5 s, or with `--unbuffered-reader` up to 1 MiB or 10 minutes, and an exit takes 250 ms longer. A caller that waits for the exit before it reads the pipe now waits for ever, as it did with over 64 KiB.

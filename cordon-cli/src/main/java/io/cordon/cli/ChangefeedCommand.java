@@ -41,6 +41,12 @@ final class ChangefeedCommand implements Callable<Integer> {
   @Nullable Path cursorFile;
 
   @Option(
+      names = "--unbuffered-reader",
+      description =
+          "The pipe's reader stores each line before it reads the next, so the cursor may advance before the end.")
+  boolean isReaderUnbuffered;
+
+  @Option(
       names = "--backup",
       paramLabel = "DIR",
       description = "Without a stored cursor, start after this backup.")
@@ -95,7 +101,8 @@ final class ChangefeedCommand implements Callable<Integer> {
       try (ChangeFeed feed =
               ChangeFeed.open(client, key, start, followOptions.createFeedOptions());
           ChangeOutput output =
-              new ChangeOutput(writer, writer instanceof StandardOutputWriter, cursorFile)) {
+              new ChangeOutput(
+                  writer, writer instanceof StandardOutputWriter, isReaderUnbuffered, cursorFile)) {
         printer.printFeed(feed, start, output, followOptions.follow);
       } catch (FeedException e) {
         throw e.isCursorUnusable() && cursorFile != null

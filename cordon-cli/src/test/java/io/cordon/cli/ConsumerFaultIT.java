@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults around {@code changefeed} and {@code archive} skip no change. */
 class ConsumerFaultIT {
@@ -65,6 +67,50 @@ class ConsumerFaultIT {
     assertThat(awaitExit(failed)).isEqualTo(1);
 
     assertThat(readChanges(cursor)).hasSize(10);
+  }
+
+  /** The reader holds all lines in its buffer, as a filter whose output is no terminal can. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunningFeedPassesOnlyTheLinesOfAnUnbufferedReader(boolean isUnbuffered) throws Exception {
+    Path cursor = createCursor();
+    int changeCount = 5_000;
+    registerPrescriptions(changeCount);
+    Process feed =
+        startCommand(
+            "changefeed --follow --cursor "
+                + cursor
+                + (isUnbuffered ? " --unbuffered-reader" : ""));
+    assertThat(feed.inputReader().lines().limit(changeCount).mapToInt(String::length).sum())
+        .isGreaterThan(5 << 18);
+    // Longer than the intervals between two updates of the cursor.
+    Thread.sleep(6_000);
+    feed.destroyForcibly().waitFor();
+
+    assertThat(readChanges(cursor).size() < changeCount).isEqualTo(isUnbuffered);
+  }
+
+  @Test
+  void theManualsPipelineRepeatsTheLinesOfAFailedFirstRun() throws Exception {
+    registerPrescriptions(3);
+    Files.copy(cluster.genesis, directory.resolve("genesis.json"));
+    Files.copy(cluster.root.resolve("changefeed.key"), directory.resolve("changefeed.key"));
+    String manual =
+        Files.readString(Path.of(System.getProperty("cordon.root"), "docs/change-feed.md"));
+    int start = manual.lastIndexOf("```sh", manual.indexOf("| bill")) + "```sh".length();
+    // The script takes the Java command from its arguments, without the subcommand's three.
+    String script =
+        "java=(\"${@:1:$#-3}\"); cordon() { \"${java[@]}\" \"$@\"; }; cd "
+            + directory
+            + "; bill() { cat >billed; [ -e ready ]; }"
+            + manual.substring(start, manual.indexOf("```", start));
+
+    assertThat(awaitExit(startCommand("changefeed", "bash", "-c", script, "-"))).isEqualTo(1);
+    List<String> firstLines = Files.readAllLines(directory.resolve("billed"));
+    Files.createFile(directory.resolve("ready"));
+    assertThat(awaitExit(startCommand("changefeed", "bash", "-c", script, "-"))).isZero();
+
+    assertThat(Files.readAllLines(directory.resolve("billed"))).isNotEmpty().isEqualTo(firstLines);
   }
 
   @Test

@@ -47,7 +47,11 @@ public final class ChangeOutput implements AutoCloseable {
   private long cursorIntervalNs = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** {@code isStandardOutput} says whether {@code output} writes to this process's descriptor 1. */
-  public ChangeOutput(PrintWriter output, boolean isStandardOutput, @Nullable Path cursorFile)
+  public ChangeOutput(
+      PrintWriter output,
+      boolean isStandardOutput,
+      boolean isReaderUnbuffered,
+      @Nullable Path cursorFile)
       throws IOException {
     int fileType =
         isStandardOutput
@@ -62,7 +66,10 @@ public final class ChangeOutput implements AutoCloseable {
     sink =
         cursorFile != null && (fileType == FIFO_TYPE || fileType == SOCKET_TYPE)
             ? new PipeSink(
-                output, new StandardOutputPipe(fileType == SOCKET_TYPE), System::nanoTime)
+                output,
+                new StandardOutputPipe(fileType == SOCKET_TYPE),
+                isReaderUnbuffered,
+                System::nanoTime)
             : new DirectSink(output, cursorFile != null && fileType == REGULAR_TYPE);
     this.cursorFile = cursorFile;
     Runtime.getRuntime().addShutdownHook(shutdownHook);

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * A pipe or a socket, whose reader acknowledges nothing and can hold lines in buffers.
  *
  * <p>The last newline of each write waits until the pipe is empty. A reader takes it with a further
- * read, which it makes only after it has processed the earlier lines. While the feed runs, the
- * delivered position also stays behind by more than the buffers of a pipeline's later stages.
+ * read, which it makes only after it has processed the earlier lines. A filter can keep a line in
+ * its output buffer for any time, so no line is delivered before the end. If the reader is known to
+ * be unbuffered, the delivered position only stays behind by more than a pipeline's later pipes.
  */
 final class PipeSink implements LineSink {
   static final int MAX_BUFFERED_CHARACTERS = 1 << 20;
@@ -39,14 +40,16 @@ final class PipeSink implements LineSink {
 
   private final PrintWriter output;
   private final Pipe pipe;
+  private final boolean isReaderUnbuffered;
   private final LongSupplier clockNs;
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long characterCount;
   private @Nullable FeedCursor deliveredCursor;
 
-  PipeSink(PrintWriter output, Pipe pipe, LongSupplier clockNs) {
+  PipeSink(PrintWriter output, Pipe pipe, boolean isReaderUnbuffered, LongSupplier clockNs) {
     this.output = output;
     this.pipe = pipe;
+    this.isReaderUnbuffered = isReaderUnbuffered;
     this.clockNs = clockNs;
   }
 
@@ -57,13 +60,18 @@ final class PipeSink implements LineSink {
       awaitEmptyPipe(Long.MAX_VALUE);
       LineSink.printText(output, "\n");
       characterCount += lines.length();
+      if (!isReaderUnbuffered) {
+        pendingWrites.clear();
+      }
       pendingWrites.add(new PendingWrite(characterCount, clockNs.getAsLong(), cursor));
     } else if (pendingWrites.pollLast() instanceof PendingWrite last) {
       pendingWrites.add(new PendingWrite(last.endOffset(), last.writeTimeNs(), cursor));
     } else {
       deliveredCursor = cursor;
     }
-    while (pendingWrites.peek() instanceof PendingWrite oldest && isDelivered(oldest)) {
+    while (isReaderUnbuffered
+        && pendingWrites.peek() instanceof PendingWrite oldest
+        && isDelivered(oldest)) {
       deliveredCursor = pendingWrites.remove().cursor();
     }
   }

@@ -16,7 +16,8 @@ class PipeSinkTest {
   private final StringWriter output = new StringWriter();
   private final ScriptedPipe pipe = new ScriptedPipe();
   private long nowNs;
-  private final PipeSink sink = new PipeSink(new PrintWriter(output), pipe, () -> nowNs);
+  private final PipeSink sink =
+      new PipeSink(new PrintWriter(output), pipe, /* isReaderUnbuffered= */ true, () -> nowNs);
 
   private static final class ScriptedPipe implements PipeSink.Pipe {
     boolean isEmpty = true;
@@ -59,6 +60,19 @@ class PipeSinkTest {
     pipe.isEmpty = true;
     sink.writeLines("", createCursor(4));
     assertThat(sink.findDeliveredCursor()).isEqualTo(createCursor(4));
+  }
+
+  @Test
+  void aReaderThatMayBufferGetsNoLineDeliveredBeforeTheEnd() throws IOException {
+    PipeSink bufferedSink =
+        new PipeSink(new PrintWriter(output), pipe, /* isReaderUnbuffered= */ false, () -> nowNs);
+    bufferedSink.writeLines("a\n", createCursor(1));
+    bufferedSink.writeLines("b".repeat(PipeSink.MAX_BUFFERED_CHARACTERS) + "\n", createCursor(2));
+    nowNs = 2 * PipeSink.MAX_BUFFERING_NS;
+    bufferedSink.writeLines("", createCursor(3));
+
+    assertThat(bufferedSink.findDeliveredCursor()).isNull();
+    assertThat(bufferedSink.awaitDelivery(0)).isEqualTo(createCursor(3));
   }
 
   @Test
