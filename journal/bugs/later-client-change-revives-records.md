@@ -1,9 +1,15 @@
-# A change of clients after `--until` makes a restore revive purged records
+# A change after `--until` made a restore revive purged records
 
-**Open.** Found by a model, on real processes, 2 of 2 runs at 51d44e37; 0.4.0 has it too. The retention is lowered, nothing is written and no `archive` runs, a client is revoked, and the cluster is restored to a time before that revocation. All 12 purged records returned.
+**Found by** a model, on real processes, 2 of 2 runs at 51d44e37; 0.4.0 has it too. The retention is lowered, nothing is written and no `archive` runs, a client is revoked, and the cluster is restored to a time before that revocation. All 12 purged records returned. Another model found by reading that a second change of the retention does the same.
 
-**Cause,** by reading. The cluster state has one time for the last change of its configuration, which a change of clients advances too. The restore then takes the service's settings for later than `--until`, and uses the backup's.
+**Cause.** The cluster state had only the current configuration, and one time for its last change.
 
-**Not tried yet.** The management history has the time of each `set_service`; the archive could store it.
+**Fix.** From protocol version 5 it lists the changes of the service and the horizon with their times, up to 64 KiB. The restore takes the last one up to `--until`. If that has been dropped it asks the manifest's copy of that time, and otherwise refuses. The list replaces the proofs that an archive kept for [each configuration that it saw](purged-records-revived.md).
 
-**Test.** `ArchiveConfigurationIT.aLaterRevocationRevivesNoPurgedRecord` is the expected failure.
+**A first attempt** took only the service from that list. The restored state then lacked the horizon, and both tests still failed; the restore now stores it.
+
+**Rejected.** Storing the management history in the archive: its digest covers all records, so the archive would need every one since the backup.
+
+**Tests.** `ArchiveConfigurationIT.aLaterRevocationRevivesNoPurgedRecord` was the expected failure. `aRestoreBetweenTwoChangesThatNoArchiveSawHasTheFirst` and `RetentionChangeTest.aDroppedServiceChangeIsReportedAndNotSkipped` are new.
+
+**Cost.** About 80 bytes of cluster state for each `set_service`.

@@ -1,12 +1,14 @@
 package io.cordon.backup;
 
 import io.cordon.api.Service;
+import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ChangeReplayer;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ServiceChange;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -101,15 +103,23 @@ public final class ArchiveReplay implements RestoreSource {
     Configuration archived = new Configuration(lastSnapshot);
     Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
     long limitMs = untilMs.orElse(Long.MAX_VALUE);
-    Configuration base = newest;
-    if (newest.newestSnapshot().reader().getConfigChangeTimeMs() > limitMs) {
-      CertifiedSnapshot earlier =
-          new ArchivedServices(files)
-              .findLastChange(saved.logTimeMs(), limitMs, backups.allowsOldCertificates());
-      base = earlier == null ? saved : new Configuration(earlier);
-    }
+    SnapshotReader newestState = newest.newestSnapshot().reader();
+    Configuration base = newestState.getConfigChangeTimeMs() > limitMs ? saved : newest;
     ExecutionConfig.Builder config = base.config().toBuilder();
-    if (latestBlock.getLogTimeMs() > base.logTimeMs()) {
+    long configTimeMs = base.logTimeMs();
+    SnapshotReader serviceState =
+        newestState.listsServiceAt(limitMs) ? newestState : end.snapshot().reader();
+    if (serviceState.findLastServiceChange(configTimeMs, limitMs).orElse(null)
+        instanceof ServiceChange change) {
+      // An idle object has not stored the horizon that this retention gave.
+      long retentionMs =
+          CertifiedSnapshot.loadService(change.getService(), catalog).findRetentionMs().orElse(0);
+      config
+          .setService(change.getService())
+          .setMinHorizonMs(Math.max(change.getMinHorizonMs(), getEndTimeMs() - retentionMs));
+      configTimeMs = change.getLogTimeMs();
+    }
+    if (latestBlock.getLogTimeMs() > configTimeMs) {
       // The retention can have been lower in between, and an idle object does not record that.
       config
           .setService(latestBlock.getService())
@@ -119,7 +129,7 @@ public final class ArchiveReplay implements RestoreSource {
         newest.newestSnapshot(),
         config.build(),
         Math.max(
-            Math.max(saved.logTimeMs(), Math.min(base.logTimeMs(), limitMs)),
+            Math.max(saved.logTimeMs(), Math.min(configTimeMs, limitMs)),
             Math.max(getEndTimeMs(), latestBlock.getLogTimeMs())),
         Set.copyOf(writerIds));
   }

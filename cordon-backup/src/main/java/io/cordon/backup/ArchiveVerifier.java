@@ -50,7 +50,6 @@ public final class ArchiveVerifier {
       Consumer<String> progress)
       throws IOException {
     ArchiveEnd end = ArchiveEnd.verifyManifest(files, objects, allowsOldCertificates);
-    var _ = new ArchivedServices(files).findLastChange(0, 0, allowsOldCertificates);
     if (end.segmentCount() == 0) {
       return new FeedSummary(0, end.getCompleteUntilMs());
     }

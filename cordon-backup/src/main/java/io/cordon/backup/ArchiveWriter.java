@@ -43,7 +43,6 @@ public final class ArchiveWriter {
   private final ArchiveManifest.Builder manifest = ArchiveManifest.newBuilder();
   private final List<ChangeBlock> pendingBlocks = new ArrayList<>();
   private final Map<Integer, Outcome.Certified> pendingHeads = new HashMap<>();
-  private final List<CertifiedSnapshot> pendingSnapshots = new ArrayList<>();
   private long pendingByteCount;
   private long changeCount;
 
@@ -145,10 +144,6 @@ public final class ArchiveWriter {
   /** Writing creates missing directories, so the archive is checked before and after it. */
   private void commitPending(ArchiveLock lock, FeedCursor cursor) throws IOException {
     checkArchive(lock);
-    for (CertifiedSnapshot snapshot : pendingSnapshots) {
-      new ArchivedServices(files).saveIfNew(snapshot);
-    }
-    pendingSnapshots.clear();
     if (!pendingBlocks.isEmpty()) {
       if (manifest.getSegmentCount() == 0) {
         // A segment without any manifest would look like a damaged archive.
@@ -199,7 +194,6 @@ public final class ArchiveWriter {
     }
     CertifiedSnapshot snapshot = ConnectedHosts.fetchSnapshotSince(client, key, state);
     manifest.setStateProof(snapshot.proof().toByteString());
-    pendingSnapshots.add(snapshot);
     return state;
   }
 }

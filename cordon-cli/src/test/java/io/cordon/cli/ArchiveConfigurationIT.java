@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.backup.proto.ArchiveManifest;
 import io.cordon.execution.ServiceEntries;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.StateFile;
@@ -14,7 +13,6 @@ import io.cordon.setup.ClusterDirectory;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -91,21 +89,24 @@ class ArchiveConfigurationIT {
     setRetention(1_000);
     runCommand(0, "archive GENESIS --output @archive");
     assertThat(countRestoredEntries("superseded", purgeTime)).isZero();
-
-    // An archive of release 0.4.0 shows the deletion only in its blocks.
-    try (DirectoryStream<Path> proofs =
-        Files.newDirectoryStream(directory.resolve("archive"), "service-*")) {
-      for (Path proof : proofs) {
-        Files.delete(proof);
-      }
-    }
     assertThat(countRestoredEntries("written", writeTime)).isOne();
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A change of clients also advances the time of the service's configuration",
-      messagePattern = "restored entries")
+  void aRestoreBetweenTwoChangesThatNoArchiveSawHasTheFirst() throws IOException {
+    registerPrescription("clients/client-0000.key", "RX", 1);
+    runCommand(0, "backup GENESIS --output @backup");
+    Instant retainedTime = fetchLogTime();
+    setRetention(0);
+    Instant purgeTime = fetchLogTime();
+    setRetention(31_536_000_000L);
+    runCommand(0, "archive GENESIS --output @archive");
+
+    assertThat(countRestoredEntries("before", retainedTime)).isOne();
+    assertThat(countRestoredEntries("between", purgeTime)).isZero();
+  }
+
+  @Test
   void aLaterRevocationRevivesNoPurgedRecord() throws IOException {
     registerPrescription("clients/client-0000.key", "RX", 1);
     runCommand(0, "backup GENESIS --output @backup");

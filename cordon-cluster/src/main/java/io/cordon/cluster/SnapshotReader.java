@@ -11,9 +11,11 @@ import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.ServiceChange;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the parts of an encoded cluster state that a backup needs. */
 public final class SnapshotReader {
@@ -63,6 +65,32 @@ public final class SnapshotReader {
   /** Returns the log time since which {@link #getConfig} is in force. */
   public long getConfigChangeTimeMs() {
     return record.getProgress().getLastConfigChangeLogTimeMs();
+  }
+
+  /** Returns false if the change that was in force at {@code timeMs} may have been dropped. */
+  public boolean listsServiceAt(long timeMs) {
+    return record.getOperators().getLedger().getDroppedServiceChangeLogTimeMs() == 0
+        || record.getOperators().getLedger().getServiceChangesList().stream()
+            .anyMatch(change -> change.getLogTimeMs() <= timeMs);
+  }
+
+  /**
+   * Returns the last change of the service or the horizon after {@code afterMs} and up to {@code
+   * untilMs}. Changes before protocol version 5 are not listed.
+   *
+   * @throws IllegalArgumentException if that may be a change that the state has dropped
+   */
+  public Optional<ServiceChange> findLastServiceChange(long afterMs, long untilMs) {
+    Optional<ServiceChange> last =
+        record.getOperators().getLedger().getServiceChangesList().reversed().stream()
+            .filter(change -> change.getLogTimeMs() > afterMs && change.getLogTimeMs() <= untilMs)
+            .findFirst();
+    if (last.isEmpty()
+        && record.getOperators().getLedger().getDroppedServiceChangeLogTimeMs() > afterMs) {
+      throw new IllegalArgumentException(
+          "the service changed too often after --until for the archive to list its settings at that time");
+    }
+    return last;
   }
 
   public Membership getMembership() {

@@ -1,6 +1,7 @@
 package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.operator.ConfigReplay;
 import io.cordon.fixtures.TestCluster;
@@ -38,6 +39,29 @@ class RetentionChangeTest {
     ChangeDriver changes = new ChangeDriver(driver);
     changes.submitChange(changes.signChange(List.of(0, 1), createChange(100)));
     assertThat(driver.clusterState.getGlobalState().getOperatorSequence()).isZero();
+  }
+
+  @Test
+  void aDroppedServiceChangeIsReportedAndNotSkipped() {
+    long startMs = driver.clusterState.getLogTimeMs();
+    for (int index = 0; index < 70; index++) {
+      OperatorChange.Builder change = createChange(100);
+      change
+          .getActionsBuilder(0)
+          .getSetServiceBuilder()
+          .clearSettings()
+          .addSettingsBuilder()
+          .setName("padding")
+          .setValue("x".repeat(1_000));
+      assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+    }
+    SnapshotReader reader = new SnapshotReader(driver.machine.createSnapshot().state());
+
+    assertThat(reader.findLastServiceChange(startMs, Long.MAX_VALUE).orElseThrow().getService())
+        .isEqualTo(getConfig().getService());
+    assertThatThrownBy(() -> reader.findLastServiceChange(startMs, startMs + 1))
+        .hasMessageContaining("changed too often");
+    assertThat(reader.listsServiceAt(startMs + 1)).isFalse();
   }
 
   private ExecutionConfig getConfig() {

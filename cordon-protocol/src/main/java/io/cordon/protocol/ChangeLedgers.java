@@ -68,19 +68,18 @@ public final class ChangeLedgers {
   /** Returns the ledger after {@code change} was applied or refused with {@code sequence}. */
   public static ChangeLedger recordChange(
       ChangeLedger ledger, OperatorChange change, long sequence) {
+    ChangeLedger.Builder next = ledger.toBuilder().clearSubjectHashes().clearSubjectSequences();
     // Under another policy, signatures that were too few could suffice.
     if (change.getActionsList().stream().anyMatch(OperatorAction::hasSetOperators)
         || ledger.getSubjectHashesCount() >= MAX_SUBJECTS) {
-      return ChangeLedger.newBuilder().setMinSequence(sequence + 1).build();
+      return next.setMinSequence(sequence + 1).build();
     }
     Map<Long, Long> sequences = new TreeMap<>();
     for (int index = 0; index < ledger.getSubjectHashesCount(); index++) {
       sequences.put(ledger.getSubjectHashes(index), ledger.getSubjectSequences(index));
     }
     listSubjects(change).forEach(subject -> sequences.put(hashSubject(subject), sequence));
-    return ChangeLedger.newBuilder()
-        .setMinSequence(ledger.getMinSequence())
-        .addAllSubjectHashes(sequences.keySet())
+    return next.addAllSubjectHashes(sequences.keySet())
         .addAllSubjectSequences(sequences.values())
         .build();
   }

@@ -256,6 +256,7 @@ public final class OperatorChanges {
         });
     ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
     if (!config.equals(state.configs.getCurrent())) {
+      ExecutionConfig previous = state.configs.getCurrent();
       state.configs.addConfig(
           config.toBuilder()
               .setVersion(config.getVersion() + 1)
@@ -263,6 +264,7 @@ public final class OperatorChanges {
                   computeMinHorizonMs(config.getMinHorizonMs(), change, state.getLogTimeMs()))
               .build());
       state.changes.update.addConfigs(state.configs.getCurrent());
+      ServiceHistory.recordChange(state, previous);
       state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
       discardUnusedConfigs();
     }

@@ -1,0 +1,39 @@
+package io.cordon.cluster.operator;
+
+import io.cordon.cluster.state.ClusterState;
+import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.proto.ChangeLedger;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ServiceChange;
+
+/**
+ * Lists the changes of the service in the cluster state. An archive has that state but not the
+ * management history, and none of its blocks records a change that no write follows.
+ */
+final class ServiceHistory {
+  private static final int MAX_BYTES = 64 << 10;
+
+  private ServiceHistory() {}
+
+  /** Call this after the configuration that follows {@code previous} has been added. */
+  static void recordChange(ClusterState state, ExecutionConfig previous) {
+    ExecutionConfig current = state.configs.getCurrent();
+    if (!state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS)
+        || (current.getService().equals(previous.getService())
+            && current.getMinHorizonMs() == previous.getMinHorizonMs())) {
+      return;
+    }
+    ChangeLedger.Builder record = state.operators.getLedgerBuilder();
+    record.addServiceChanges(
+        ServiceChange.newBuilder()
+            .setLogTimeMs(state.getLogTimeMs())
+            .setService(current.getService())
+            .setMinHorizonMs(current.getMinHorizonMs()));
+    while (record.getServiceChangesList().stream().mapToLong(ServiceChange::getSerializedSize).sum()
+        > MAX_BYTES) {
+      record
+          .setDroppedServiceChangeLogTimeMs(record.getServiceChanges(0).getLogTimeMs())
+          .removeServiceChanges(0);
+    }
+  }
+}
