@@ -12,6 +12,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.PendingExclusion;
 import io.cordon.setup.CertifiedSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -100,10 +101,6 @@ final class SpecCommand {
       try (CordonClient client = genesis.connectClient()) {
         History history = client.fetchHistory(TIMEOUT_MS);
         VerifiedState state = history.state();
-        if (state.getGlobalState().getExclusionAlarm()) {
-          throw new IOException(
-              "the exclusion of a domain is pending, and only a backup names that domain; use --backup");
-        }
         Genesis initial = client.getCluster().getGenesis();
         return new CertifiedSpec(
             initial,
@@ -112,7 +109,9 @@ final class SpecCommand {
             /* formerOperatorKeys= */ List.of(),
             state.getGlobalState().getService(),
             CertifiedSpec.computeReplicaCounts(initial, history.records()),
-            List.of());
+            state.getGlobalState().getPendingExclusionsList().stream()
+                .map(PendingExclusion::getDomain)
+                .toList());
       }
     }
   }

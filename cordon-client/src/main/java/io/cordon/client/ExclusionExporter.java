@@ -11,8 +11,10 @@ import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceQuery;
 import io.cordon.protocol.proto.EvidenceRequest;
+import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.ExclusionRecord;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.PendingExclusion;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,10 +42,24 @@ final class ExclusionExporter {
     this.isValid = isValid;
   }
 
-  /** Exports the domain's latest exclusion up to {@code maxEpoch}, also after a readmission. */
+  /**
+   * Exports the domain's latest exclusion up to {@code maxEpoch}, also after a readmission. A
+   * pending one counts as that of the next epoch, and its record ends with the current epoch.
+   */
   VerifiableRecord exportExclusion(String domainName, int maxEpoch, Deadline deadline)
       throws IOException {
-    EpochChain chain = queries.fetchState(deadline).getChain();
+    VerifiedState state = queries.fetchState(deadline);
+    EpochChain chain = state.getChain();
+    int epoch = chain.getChanges().size();
+    for (PendingExclusion pending : state.getGlobalState().getPendingExclusionsList()) {
+      String name = state.getRoster().getDomain(pending.getDomain()).getName();
+      if (name.equalsIgnoreCase(domainName) && epoch < maxEpoch) {
+        Exclusion details =
+            Exclusion.newBuilder().addAllCorroborators(pending.getCorroboratorsList()).build();
+        return fetchRecord(
+            chain, new DomainExclusion(pending.getDomain(), name, epoch, details), deadline);
+      }
+    }
     for (DomainExclusion exclusion : DomainExclusion.listExclusions(chain).reversed()) {
       if (exclusion.domainName().equalsIgnoreCase(domainName) && exclusion.epoch() <= maxEpoch) {
         return fetchRecord(chain, exclusion, deadline);

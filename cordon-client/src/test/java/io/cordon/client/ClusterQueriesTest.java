@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
@@ -254,13 +253,16 @@ class ClusterQueriesTest {
 
   /** Every standby serves the evidence against d06, whose exclusion waits behind the alarm. */
   @Test
-  @ExpectedFailure(
-      reason = "The evidence of a domain whose exclusion is pending cannot be exported",
-      messagePattern = "domain d06 has never been excluded")
   void theEvidenceOfAPendingExclusionIsExported() throws IOException {
     authority.excludeDomain(4, List.of(), 1);
     authority.excludeDomain(5, List.of(), 2);
-    authority.setGlobalState(GlobalState.newBuilder().setExclusionAlarm(true).build());
+    GlobalState.Builder globalState = GlobalState.newBuilder().setExclusionAlarm(true);
+    globalState
+        .addPendingExclusionsBuilder()
+        .setDomain(6)
+        .addCorroboratorsBuilder()
+        .setEvidenceDigest(MessageDigests.hashEvidence(evidence));
+    authority.setGlobalState(globalState.build());
     ExclusionExporter exporter =
         new ExclusionExporter(queries, new ClientKey(0, cluster.createClientSigner(0)), _ -> true);
 

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.protocol.proto.WrongExecution;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -84,17 +85,8 @@ public final class RecordVerifier {
     }
     Exclusion exclusion = after.getDomain(domain).getExclusion();
     checkCorroborators(before, exclusion);
-    try {
-      evidenceVerifier.verifyEvidence(evidence, chain);
-    } catch (UndecidedException e) {
-      throw new InvalidMessageException(UNDECIDED_PREFIX + "%s", Objects.toString(e.getMessage()));
-    }
     // The commit of the exclusion may also remove the host, so the earlier roster decides.
-    int host = EvidenceVerifier.getAccusedHost(evidence, before);
-    if (!before.isActiveHost(host) || before.getDomainOf(host) != domain) {
-      throw new InvalidMessageException(
-          "evidence accuses host %d, which is not an active host of domain %d", host, domain);
-    }
+    int host = verifyEvidence(chain, before, domain, evidence);
     return new VerifiedExclusion(
         domain,
         after.getDomain(domain).getName(),
@@ -102,6 +94,39 @@ public final class RecordVerifier {
         evidence.getKindCase(),
         after.getEpoch(),
         exclusion);
+  }
+
+  /**
+   * Verifies only the evidence of a record whose domain is still active in its last epoch, and
+   * returns the accused host's name. That is nothing for the record of an exclusion.
+   */
+  public Optional<String> verifyPendingExclusion(VerifiableRecord record)
+      throws InvalidMessageException {
+    EpochChain chain = verifyEpochs(cluster, record);
+    int domain = record.getExclusion().getDomain();
+    Roster roster = chain.getRoster();
+    if (!roster.isActiveDomain(domain)) {
+      return Optional.empty();
+    }
+    cluster.getKnownChain().verifyCommonPrefix(chain);
+    int host = verifyEvidence(chain, roster, domain, record.getExclusion().getEvidence());
+    return Optional.of(roster.getHost(host).getName());
+  }
+
+  /** Returns the accused host, which is an active one of {@code domain} in {@code roster}. */
+  private int verifyEvidence(EpochChain chain, Roster roster, int domain, Evidence evidence)
+      throws InvalidMessageException {
+    try {
+      evidenceVerifier.verifyEvidence(evidence, chain);
+    } catch (UndecidedException e) {
+      throw new InvalidMessageException(UNDECIDED_PREFIX + "%s", Objects.toString(e.getMessage()));
+    }
+    int host = EvidenceVerifier.getAccusedHost(evidence, roster);
+    if (!roster.isActiveHost(host) || roster.getDomainOf(host) != domain) {
+      throw new InvalidMessageException(
+          "evidence accuses host %d, which is not an active host of domain %d", host, domain);
+    }
+    return host;
   }
 
   private static void checkCorroborators(Roster roster, Exclusion exclusion)

@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.PendingExclusion;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
@@ -140,11 +141,11 @@ final class EventTimeline {
     BitSet previousDraining = createSet(previous.getDrainingHostsList());
     addDifference(EventKind.DRAIN_STARTED, draining, previousDraining, this::getHostName);
     addDifference(EventKind.DRAIN_ENDED, previousDraining, draining, this::getHostName);
-    if (globalState.getExclusionAlarm() && !previous.getExclusionAlarm()) {
-      addEvent(
-          EventKind.EXCLUSION_ALARM,
-          listNames(selectDomains(roster, Domain::hasExclusion), this::getDomainName));
-    }
+    addDifference(
+        EventKind.EXCLUSION_ALARM,
+        getPendingDomains(globalState),
+        getPendingDomains(previous),
+        this::getDomainName);
     if (globalState.getOperatorSequence() > previous.getOperatorSequence()) {
       addEvent(
           EventKind.OPERATOR_CHANGE, List.of(Long.toString(globalState.getOperatorSequence() - 1)));
@@ -283,6 +284,11 @@ final class EventTimeline {
 
   private static BitSet getPurgatoryHosts(GlobalState globalState) {
     return createSet(globalState.getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList());
+  }
+
+  private static BitSet getPendingDomains(GlobalState globalState) {
+    return createSet(
+        globalState.getPendingExclusionsList().stream().map(PendingExclusion::getDomain).toList());
   }
 
   private static BitSet createSet(List<Integer> indexes) {

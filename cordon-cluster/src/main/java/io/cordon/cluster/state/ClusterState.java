@@ -3,6 +3,7 @@ package io.cordon.cluster.state;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.GroupRecord;
@@ -19,10 +20,12 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.PendingExclusion;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -282,6 +285,29 @@ public final class ClusterState {
     return globalState.build();
   }
 
+  /** The accusations of an earlier epoch remain until the next sweep, and no longer count. */
+  private List<PendingExclusion> listPendingExclusions() {
+    List<PendingExclusion> pending = new ArrayList<>();
+    if (operators.getExclusionAlarm() && isEnabled(ProtocolFeature.CERTIFIED_TARGETS)) {
+      for (int domain : roster.getActiveDomains()) {
+        List<Corroborator> corroborators =
+            domains.get(domain).getAccusationsList().stream()
+                .filter(accusation -> accusation.getEpoch() == roster.getEpoch())
+                .limit(roster.getMaxFaulty() + 1)
+                .map(Accusation::getCorroborator)
+                .toList();
+        if (corroborators.size() > roster.getMaxFaulty()) {
+          pending.add(
+              PendingExclusion.newBuilder()
+                  .setDomain(domain)
+                  .addAllCorroborators(corroborators)
+                  .build());
+        }
+      }
+    }
+    return pending;
+  }
+
   public GlobalState buildGlobalState() {
     GlobalState.Builder globalState =
         GlobalState.newBuilder()
@@ -291,6 +317,7 @@ public final class ClusterState {
             .setService(configs.getCurrent().getService())
             .setTimeUnconfirmed(progress.getTimeUnconfirmed())
             .setRestartView(progress.getRestartView())
+            .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {
       HostRecord.Builder record = hosts.get(host);

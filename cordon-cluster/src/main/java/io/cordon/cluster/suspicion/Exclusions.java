@@ -127,7 +127,9 @@ public final class Exclusions {
           .subList(0, threshold)
           .forEach(accusation -> exclusion.addCorroborators(accusation.getCorroborator()));
     }
-    if (alarm != state.operators.getExclusionAlarm()) {
+    boolean listsPending = alarm && state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS);
+    if (alarm != state.operators.getExclusionAlarm()
+        || (listsPending && state.changes.accusationsChanged)) {
       state.operators.setExclusionAlarm(alarm);
       state.changes.markGlobalStateChanged();
     }

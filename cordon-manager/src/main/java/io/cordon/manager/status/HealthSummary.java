@@ -5,6 +5,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.PendingExclusion;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.replica.RequestSummary;
 import java.util.ArrayList;
@@ -111,7 +112,12 @@ final class HealthSummary {
     if (overview.globalState().getExclusionAlarm()) {
       addFinding(
           Severity.DEGRADED,
-          "Alarm: automatic exclusions are at their limit, and a further one is proven.");
+          "Alarm: automatic exclusions are at their limit, and further domains are proven faulty: "
+              + model.formatDomains(
+                  overview.globalState().getPendingExclusionsList().stream()
+                      .map(PendingExclusion::getDomain)
+                      .toList())
+              + ".");
     }
   }
 

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,11 @@ public final class RecordChecker {
     ObjectNode response = parseResponse(file);
     VerifiableRecord record = parseRecord(file, response);
     if (response == null && record.hasExclusion()) {
-      return describeExclusion(verifier.verifyExclusion(file)).put("known_epoch", knownEpoch);
+      try {
+        return describeExclusion(verifier.verifyExclusion(file)).put("known_epoch", knownEpoch);
+      } catch (InvalidMessageException e) {
+        throw explainRejection(record, e);
+      }
     }
     Roster roster = ReceiptRecords.verifyRecord(cluster, record, allowsUnendorsed);
     ObjectNode report =
@@ -122,6 +127,18 @@ public final class RecordChecker {
         .put(
             "forgeable_by_group",
             ReceiptRecords.isForgeable(cluster, record.getReceipt().getReceipt(), roster));
+  }
+
+  /** Returns nothing unless {@code record} has valid evidence against a domain that is active. */
+  public Optional<String> describePendingExclusion(VerifiableRecord record)
+      throws InvalidMessageException {
+    String kind = record.getExclusion().getEvidence().getKindCase().name().toLowerCase(Locale.ROOT);
+    return verifier
+        .verifyPendingExclusion(record)
+        .map(
+            host ->
+                "the record has valid evidence of %s against host %s, but shows no exclusion"
+                    .formatted(kind, host));
   }
 
   /** Returns the lines of text for a report of {@link #verifyFile}. */
@@ -191,9 +208,26 @@ public final class RecordChecker {
             TextTable.formatCell(receipt.path("signers")));
   }
 
+  /** The record of a pending exclusion is rejected too, but its evidence is worth reporting. */
+  private InvalidMessageException explainRejection(
+      VerifiableRecord record, InvalidMessageException rejection) {
+    try {
+      return describePendingExclusion(record)
+          .map(
+              text ->
+                  new InvalidMessageException(
+                      "%s; %s", String.valueOf(rejection.getMessage()), text))
+          .orElse(rejection);
+    } catch (InvalidMessageException _) {
+      return rejection;
+    }
+  }
+
   private boolean isValidExclusion(VerifiableRecord record, List<String> errors) {
     try {
-      verifier.verifyExclusion(record.toByteString());
+      if (describePendingExclusion(record).isEmpty()) {
+        verifier.verifyExclusion(record.toByteString());
+      }
       return true;
     } catch (InvalidMessageException e) {
       errors.add(String.valueOf(e.getMessage()));

@@ -97,6 +97,10 @@ final class StatusReport {
           .put("state_age_ms", nowMs - state.getLogTimeMs())
           .put("operator_sequence", globalState.getOperatorSequence())
           .put("exclusion_alarm", globalState.getExclusionAlarm());
+      ArrayNode pendingDomains = report.putArray("pending_exclusions");
+      globalState
+          .getPendingExclusionsList()
+          .forEach(pending -> pendingDomains.add(roster.getDomain(pending.getDomain()).getName()));
       addConfiguration(report);
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {

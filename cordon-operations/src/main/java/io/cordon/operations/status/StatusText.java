@@ -36,7 +36,8 @@ final class StatusText {
     report.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asText()));
     if (report.path("exclusion_alarm").asBoolean()) {
       lines.add(
-          "ALARM: automatic exclusions have reached their limit, and a further one is proven");
+          "ALARM: automatic exclusions have reached their limit, and further domains are proven faulty: "
+              + TextTable.formatCell(report.path("pending_exclusions")));
     }
     if (!showMembers) {
       lines.addAll(formatDomains(report.path("domains")));

@@ -3,7 +3,6 @@ package io.cordon.simulator;
 import static io.cordon.simulator.StagedAttack.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.node.ClusterOverview;
 import io.cordon.node.Node;
 import java.util.List;
@@ -12,9 +11,6 @@ import org.junit.jupiter.api.Test;
 /** Two of five domains lie in turn, and only one can be excluded. */
 class ExclusionAlarmTest {
   @Test
-  @ExpectedFailure(
-      reason = "An exclusion alarm names the excluded domains, and not the proven one",
-      messagePattern = "domains of the alarm.*\\[\"d04\"\\].*to contain")
   void theAlarmNamesTheProvenDomain() {
     CoreLogging.disableLogging();
     Simulation simulation =
