@@ -3,12 +3,14 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,15 +22,8 @@ import org.junit.jupiter.api.Test;
 class BalancerTest {
   private static final int ADDED_HOST = 20;
 
-  private final RepairModel model =
-      new RepairModel(
-          TestCluster.newBuilder()
-              .setDomains(5, 4)
-              .setObjects(12, 4)
-              .setCapacity(20)
-              // Objects with different pins have no copysets.
-              .customizeGenesis(genesis -> genesis.getObjectsBuilder(0).addPinnedDomains(0)));
-  private final LogDriver driver = model.driver;
+  private RepairModel model = createModel(Limits.MAX_PROTOCOL_VERSION);
+  private LogDriver driver = model.driver;
   private final List<List<Integer>> initialDomains = listDomains();
   private final int hotObject = driver.clusterState.getPlacedObjects(1).nextSetBit(0);
   private final IntUnaryOperator unevenLoad = object -> object == hotObject ? 60 : 1;
@@ -96,15 +91,50 @@ class BalancerTest {
   }
 
   @Test
-  void aRecoveryCancelsTheMovesAndNoneStartsForAMinuteAfterIt() {
+  void aDomainThatKeepsGivingUpCopiesDoesNotSuspendBalancing() {
+    driver.transferMs = 3_000;
+    addHost();
+
+    for (int object = 0; object < 8; object++) {
+      Member replica =
+          Views.listHolders(driver.clusterState.getGroup(object)).stream()
+              .filter(holder -> holder.getDomain() == 4)
+              .findFirst()
+              .orElseThrow();
+      driver.getPayload(4).addResignedReplicaIds(replica.getReplicaId());
+      model.runFor(20_000);
+    }
+
+    assertThat(List.of(1, 2, 3, ADDED_HOST)).extracting(this::countCopies).containsOnly(3);
+  }
+
+  @Test
+  void aRecoveryCancelsTheMoveOfItsOwnObject() {
     int object = startMove();
-    Member other = driver.getMembers((object + 1) % 12).getLast();
+    Member member =
+        driver.getMembers(object).stream()
+            .filter(other -> other.getDomain() != 0)
+            .findFirst()
+            .orElseThrow();
+
+    driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
+
+    model.runUntil(() -> !driver.clusterState.getPlacedObjects(ADDED_HOST).get(object), 2_500);
+  }
+
+  @Test
+  void underVersionFourARecoveryCancelsAllMovesAndNoneStartsForAMinuteAfterIt() {
+    model = createModel(4);
+    driver = model.driver;
+    driver.transferMs = 9_000;
+    runLoadUntil(() -> countSuccessors() > 0, 70_000);
+    Member other = driver.getMembers(hotObject).getLast();
 
     driver.getPayload(other.getDomain()).addResignedReplicaIds(other.getReplicaId());
 
-    model.runUntil(() -> countCopies(ADDED_HOST) == 0, 2_500);
-    model.runUntil(() -> model.hasCopies(5), 20_000);
-    assertThat(model.runUntil(() -> countCopies(ADDED_HOST) > 0, 70_000)).isGreaterThan(57_000);
+    runLoadUntil(() -> countSuccessors() == 0, 2_500);
+    runLoadUntil(() -> model.hasCopies(5), 20_000);
+    assertThat(runLoadUntil(() -> countSuccessors() > 0, 70_000)).isGreaterThan(57_000);
   }
 
   @Test
@@ -141,6 +171,17 @@ class BalancerTest {
     assertThat(model.hasCopies(5)).isTrue();
   }
 
+  private static RepairModel createModel(int protocolVersion) {
+    return new RepairModel(
+        TestCluster.newBuilder()
+            .setDomains(5, 4)
+            .setObjects(12, 4)
+            .setCapacity(20)
+            .setProtocolVersion(protocolVersion)
+            // Objects with different pins have no copysets.
+            .customizeGenesis(genesis -> genesis.getObjectsBuilder(0).addPinnedDomains(0)));
+  }
+
   /** Returns the object that moves to the added host. Each transfer then takes at least 9 s. */
   private int startMove() {
     driver.transferMs = 9_000;
@@ -166,6 +207,25 @@ class BalancerTest {
       model.runFor(100);
       assertThat(listDomains()).isEqualTo(initialDomains);
     }
+  }
+
+  private long runLoadUntil(BooleanSupplier condition, long timeoutMs) {
+    return model.runUntil(
+        () -> {
+          if (driver.logTimeMs % 1_000 == 0) {
+            model.submitBatches(unevenLoad);
+          }
+          return condition.getAsBoolean();
+        },
+        timeoutMs);
+  }
+
+  /** Each object has one other copy in each of the five domains. */
+  private long countSuccessors() {
+    return model
+        .streamGroups()
+        .filter(group -> group.getView().getMembersCount() + group.getCandidatesCount() > 5)
+        .count();
   }
 
   private List<List<Integer>> listDomains() {

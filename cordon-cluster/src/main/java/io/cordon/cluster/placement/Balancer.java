@@ -6,6 +6,7 @@ import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
+import io.cordon.protocol.ProtocolFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,13 +46,21 @@ final class Balancer {
     }
     state.progress.setNextBalanceMs(nowMs + state.timeouts.balanceIntervalMs);
     LoadHistory.recordPeriod(state);
-    if (state.groups.stream().anyMatch(Balancer::isRecovering)) {
+    if (!hasLocalRecoveries() && state.groups.stream().anyMatch(Balancer::isRecovering)) {
       state.progress.setLastRecoveryMs(nowMs);
       state.groups.forEach(group -> viewChanges.cancelSuccessors(group, _ -> true));
     } else if (precedesHistory(state.progress.getLastRecoveryMs())
         && state.progress.getMeanRoundMs() <= state.timeouts.maxRoundMs) {
       startMoves();
     }
+  }
+
+  /**
+   * Returns whether a recovery delays only the moves of its own object, and those that would need
+   * its host or its transfer slot. One hostile domain can keep some object recovering at all times.
+   */
+  private boolean hasLocalRecoveries() {
+    return state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS);
   }
 
   private static boolean isRecovering(GroupState group) {
@@ -137,6 +146,8 @@ final class Balancer {
     HostRecord.Builder record = state.hosts.get(host);
     return hostSelector.isAvailable(host)
         && hostSelector.hasSpareCapacity(host)
+        && (!hasLocalRecoveries()
+            || (hostSelector.isIdle(host) && hostSelector.hasBackgroundSlot()))
         && host != state.roster.getStandbys(state.roster.getDomainOf(host)).getFirst()
         && !FailingHosts.isFailing(state, host)
         && !state.isSlowDomain(state.roster.getDomainOf(host))
@@ -169,6 +180,7 @@ final class Balancer {
     for (GroupState group : source.getGroups()) {
       if (movingObjects.get(group.object)
           || !Moves.isMovable(state, group)
+          || isRecovering(group)
           || (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder learner
               && (learner.getState() != State.SPARE || !Candidates.isComplete(learner)))) {
         bundles.remove(state.getFirstBundledObject(group));

@@ -133,6 +133,11 @@ public final class HostSelector {
     evictableCounts[host]--;
   }
 
+  /** Returns whether no candidate's transfer occupies a slot of the host. */
+  boolean isIdle(int host) {
+    return transferCounts[host] == 0;
+  }
+
   boolean isAvailable(int host) {
     HostRecord.Builder record = state.hosts.get(host);
     return !record.hasPurgatory() && !record.getDown() && !record.getDraining();
