@@ -5,7 +5,6 @@ the request path, and no time remained for a run on 40 domains. Each has an expe
 
 | how it shows | cause | test | fix to try |
 |---|---|---|---|
-| One hostile member gives its object 2f + 2 copies | `Complaints.extendProofPeriod` believes one member | `LearnerAttackTest` | Charge the complaint to its domain |
 | Probes displace a member of a failed object with three correct copies | [An excuse needs f + 2 stop reasons](probes-of-failed-object.md) | `FailedObjectProbeTest` | None known |
 | Admission reads pages on the event loop | `StoredResultLimit.isExemptRepeat` looks up the request | `StoredResultLimitTest` | Look it up on a worker |
 | An exclusion alarm hides the proven domain and its evidence | The certified state has only a flag | `ExclusionAlarmTest`, `ClusterQueriesTest` | Certify the pending exclusions |

@@ -28,6 +28,7 @@ import io.cordon.replica.dispute.HeaderDisputes;
 import io.cordon.replica.dispute.HeaderInbox;
 import io.cordon.replica.dispute.OverdueReports;
 import io.cordon.replica.endorsement.EndorsementRequester;
+import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.endorsement.StorageRequester;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
@@ -78,6 +79,7 @@ final class Replica implements ExecutionPipeline.Listener {
   final ChangeHistory changes;
   final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
+  final LearnerComplainant complainant;
   final ClientResultSizes clientResults = new ClientResultSizes();
   private final CheckpointReporter reporter;
 
@@ -119,13 +121,15 @@ final class Replica implements ExecutionPipeline.Listener {
     storageRequester = new StorageRequester(context, role);
     proposer =
         new Proposer(context, role, batches, execution, voter, storageRequester::addProposal);
+    ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
+    complainant = new LearnerComplainant(context, role, order, execution, adapter);
     endorsements =
-        new EndorsementRequester(context, role, order, batches, execution, checkpoints, proposer);
+        new EndorsementRequester(
+            context, role, order, batches, execution, checkpoints, proposer, complainant);
     fetcher =
         new HistoryFetcher(
             context, role, order, batches, height -> missingBatchClaims.submitClaim(this, height));
     reporter = new CheckpointReporter(context, role, order, base);
-    ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     responder = new Responder(context.probes, adapter);
     requester = new ProbeRequester(context.probes, adapter, context.metrics.probeRequests);
     overdueReports =
@@ -139,10 +143,9 @@ final class Replica implements ExecutionPipeline.Listener {
                 .isEmpty());
     joiner = new JoinRequester(context, role, store, execution, checkpoints);
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
-
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
-    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
+    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes, complainant);
     compactor = new Compactor(context, role, store, checkpoints);
   }
 
@@ -302,7 +305,6 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer.abortCalls();
     loader.stopLoading();
     execution.stopExecution();
-
     prover.stopProofs();
     endorsements.stopRequests();
   }

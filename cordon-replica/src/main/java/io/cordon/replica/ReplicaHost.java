@@ -386,6 +386,9 @@ public final class ReplicaHost {
         routeHeader(header, copy -> copy.headers.acceptHeader(host, header));
       }
     }
+    for (var query : message.getSignerQueriesList()) {
+      replicas.getCopies(query.getObject()).forEach(c -> c.complainant.acceptQuery(host, query));
+    }
   }
 
   private void routeHeader(SignedHeader header, Consumer<Replica> handler) {

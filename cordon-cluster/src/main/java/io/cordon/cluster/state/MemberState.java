@@ -34,6 +34,7 @@ public final class MemberState {
   public long graceEndMs;
   public long nextMarkerMs;
   public long earliestDrainMs;
+  public long proofComplaintEndMs;
 
   /** The active time of its last vote. Snapshots omit it, so only queries may read it. */
   public long lastVoteMs;
@@ -50,6 +51,7 @@ public final class MemberState {
     graceEndMs = record.getGraceEndMs();
     nextMarkerMs = record.getNextMarkerMs();
     earliestDrainMs = record.getEarliestDrainMs();
+    proofComplaintEndMs = record.getProofComplaintEndMs();
     reportedHeight = record.getReportedHeight();
     complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
     previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
@@ -64,6 +66,7 @@ public final class MemberState {
         .setVoterBit(Long.numberOfTrailingZeros(voterMask))
         .setNextMarkerMs(nextMarkerMs)
         .setEarliestDrainMs(earliestDrainMs)
+        .setProofComplaintEndMs(proofComplaintEndMs)
         .setGraceEndMs(graceEndMs)
         .setReportedHeight(reportedHeight)
         .setComplaints(ByteString.copyFrom(complaints.toByteArray()))

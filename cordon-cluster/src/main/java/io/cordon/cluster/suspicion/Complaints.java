@@ -49,17 +49,32 @@ public final class Complaints {
     }
   }
 
-  /**
-   * One member's word suffices, because no witness can see whose signatures reach a proposer. It
-   * only adds learners.
-   */
+  /** Only members complain, because no witness can see whose signatures reach a proposer. */
   private void extendProofPeriod(GroupState group, int domain) {
-    if (state.getRequiredHolderCount(group) > 0 && group.findMemberInDomain(domain) != null) {
+    if (state.getRequiredHolderCount(group) > 0
+        && group.findMemberInDomain(domain) instanceof MemberState member
+        && recordProofComplaint(group, member)) {
       if (state.getActiveMs() >= group.placement.getProofEndMs()) {
         group.placement.setProofStartMs(state.getActiveMs());
       }
       group.placement.setProofEndMs(state.getActiveMs() + state.timeouts.suspicionMs);
     }
+  }
+
+  /**
+   * Returns whether more than n - q members, and at least two, now complain about proofs. The
+   * correct members of a group that is not captured are that many.
+   */
+  private boolean recordProofComplaint(GroupState group, MemberState member) {
+    if (!state.isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)) {
+      return true;
+    }
+    long nowMs = state.getActiveMs();
+    member.proofComplaintEndMs = nowMs + state.timeouts.suspicionMs;
+    int targetCount = group.placement.getTargetCount();
+    int requiredCount = Math.max(Math.min(2, targetCount), targetCount - group.getQuorum() + 1);
+    return group.members.stream().filter(other -> nowMs < other.proofComplaintEndMs).count()
+        >= requiredCount;
   }
 
   /** The previous call was {@code elapsedMs} of active time ago. */

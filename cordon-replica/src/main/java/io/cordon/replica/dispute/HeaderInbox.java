@@ -2,6 +2,7 @@ package io.cordon.replica.dispute;
 
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
@@ -30,6 +31,7 @@ public final class HeaderInbox {
   private final ExecutionPipeline execution;
   private final Proposer proposer;
   private final HeaderDisputes disputes;
+  private final LearnerComplainant complainant;
   private final TreeMap<Long, List<WaitingHeader>> waitingHeaders = new TreeMap<>();
   private final Map<Integer, Integer> waitingCounts = new HashMap<>();
 
@@ -38,12 +40,14 @@ public final class HeaderInbox {
       OrderLog order,
       ExecutionPipeline execution,
       Proposer proposer,
-      HeaderDisputes disputes) {
+      HeaderDisputes disputes,
+      LearnerComplainant complainant) {
     this.context = context;
     this.order = order;
     this.execution = execution;
     this.proposer = proposer;
     this.disputes = disputes;
+    this.complainant = complainant;
   }
 
   public void acceptHeader(int source, SignedHeader header) {
@@ -104,7 +108,10 @@ public final class HeaderInbox {
 
     if (!own.equals(header.getHeader())) {
       disputes.reportHeader(source, header);
-    } else if (proposer.findCollector(order.getPosition(height).entry)
+      return;
+    }
+    complainant.acceptHeader(source, header);
+    if (proposer.findCollector(order.getPosition(height).entry)
         instanceof SignatureCollector collector) {
       collector.addUnverified(header, source);
     }

@@ -101,7 +101,8 @@ public final class EndorsementRequester {
       BatchStore batches,
       ExecutionPipeline execution,
       CheckpointTracker checkpoints,
-      Proposer proposer) {
+      Proposer proposer,
+      LearnerComplainant complainant) {
     this.context = context;
     this.role = role;
     this.order = order;
@@ -110,7 +111,7 @@ public final class EndorsementRequester {
     proofs = new ProofSource(context, execution, checkpoints);
     sender = new ProofSender(context, role.getObject(), proofs);
     selector = new EndorserSelector(context, role);
-    complainant = new LearnerComplainant(context, role);
+    this.complainant = complainant;
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
@@ -139,6 +140,7 @@ public final class EndorsementRequester {
       }
     }
     requestCheckpointEndorsements();
+    complainant.handleTick();
     proofs.dropOldItems(getFirstAwaitedHeight(), role.getLatestCheckpoint().getHeight());
   }
 

@@ -46,7 +46,7 @@ public final class SignatureCollector {
   private int verifyingEndorsementCount;
   private boolean complete;
 
-  SignatureCollector(
+  public SignatureCollector(
       ReplicaContext context, ReplicaRole role, OrderEntry entry, Consumer<Receipt> onComplete) {
     this.context = context;
     this.role = role;
