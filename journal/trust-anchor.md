@@ -54,7 +54,7 @@ One exclusion of 40 domains lowers f to 12, and the readmission raises it to 13.
 | Keep all f + 2 domains that the client has verified | Chosen, as format version 4. It adds at most 249 bytes, and covers three simultaneous exclusions of 40. |
 | Accept f + 1 or f + 2 in version 3 | Earlier verifiers would report a surplus signature, and not a newer format |
 | Exempt a readmission from R15 | Unsound. The attacker can then hold 13 domains that were all active in the earlier epoch, which suffice to forge its receipts. |
-| Count excluded domains in the f of a receipt | Not built. It covers any number of exclusions, but after 13 of them each receipt would need 14 of the 27 remaining domains, and not 10. |
+| Count excluded domains in the f of a receipt | [Built later](bugs/receipt-after-readmissions.md), as format version 5. After 13 exclusions each receipt needs 14 of the 27 remaining domains, and not 10. |
 
 ## Expiring anchors
 

@@ -29,10 +29,12 @@ export function isActiveHostOf(membership, index, domain) {
  * @param {Membership} membership
  */
 export function getWitnessCount(membership) {
-  const activeCount = membership.domains.filter((_, index) =>
-    isActiveDomain(membership, index),
-  ).length;
-  return Math.trunc((activeCount - 1) / 3) + 1;
+  return Math.trunc((countActiveDomains(membership) - 1) / 3) + 1;
+}
+
+/** @param {Membership} membership */
+export function countActiveDomains(membership) {
+  return membership.domains.filter((_, index) => isActiveDomain(membership, index)).length;
 }
 
 /** The verified memberships of a record, and the checks that need their keys. */

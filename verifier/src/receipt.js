@@ -1,4 +1,4 @@
-import { getWitnessCount, isActiveHostOf } from "./chain.js";
+import { countActiveDomains, getWitnessCount, isActiveHostOf } from "./chain.js";
 import { getEncoding, isPresent } from "./codec.js";
 import { computeRoot, hashMessage } from "./digests.js";
 import { checkRule } from "./rules.js";
@@ -77,7 +77,7 @@ export function verifyReceipt(
     result.status === RESULT_STATUS_EXECUTED,
     `the result has status ${result.status}`,
   );
-  const requiredDomainCount = getWitnessCount(chain.last) + (formatVersion === 4 ? 1 : 0);
+  const requiredDomainCount = getRequiredDomainCount(chain.last, formatVersion);
   const needsEndorsements = receipt.signatures.length < requiredDomainCount;
   if (needsEndorsements && receipt.endorsements.length === 0) {
     checkRule(
@@ -242,4 +242,26 @@ function verifySigners(chain, view, { header, signatures }) {
     signingDomains.add(domain);
     chain.verifyHeader({ header, signature });
   }
+}
+
+/**
+ * Returns k of rule R10.
+ *
+ * @param {EpochChain["last"]} membership
+ * @param {number} formatVersion
+ */
+function getRequiredDomainCount(membership, formatVersion) {
+  const witnessCount = getWitnessCount(membership);
+  if (formatVersion < 5) return witnessCount + (formatVersion === 4 ? 1 : 0);
+  const configuredCount = membership.domains.filter((domain) => !domain.removed).length;
+  const domainCount = Math.min(
+    Math.trunc((configuredCount - 1) / 3) + 1,
+    countActiveDomains(membership) - witnessCount + 1,
+  );
+  checkRule(
+    "R10",
+    domainCount > witnessCount + 1,
+    "format_version is 5, but the epoch requires at most f + 2 domains",
+  );
+  return domainCount;
 }

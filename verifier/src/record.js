@@ -24,7 +24,7 @@ export function verifyRecord(
   const { format_version, epochs, receipt, exclusion } = decodeRecord(file);
   const hasEndorsements = receipt.receipt.endorsements.length > 0;
   const minVersion = hasEndorsements ? 3 : getMinFormatVersion(exclusion.evidence);
-  const latestVersion = hasEndorsements ? 4 : 2;
+  const latestVersion = hasEndorsements ? 5 : 2;
   const maxVersion = isPresent(receipt) && epochs.length > 0 ? 1 : latestVersion;
   checkRule(
     "F3",

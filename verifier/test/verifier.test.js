@@ -75,7 +75,11 @@ test("only a receipt of at most f domains is reported as forgeable", () => {
 
 const grown = readVectors("generated/grown");
 const grownEpochText = readFileSync(join(grown.genesisFile, "../epochs.json"), "utf8");
-for (const { genesis, genesisFile, vectors } of [grown, readVectors("generated/retired")]) {
+for (const { genesis, genesisFile, vectors } of [
+  grown,
+  readVectors("generated/retired"),
+  readVectors("generated/readmitted"),
+]) {
   const epochFile = parseEpochs(genesis, readFileSync(join(genesisFile, "../epochs.json"), "utf8"));
   for (const { name, broken_rule, record } of vectors) {
     test(`with later epochs, ${name} breaks ${broken_rule || "no rule"}`, () => {

@@ -2,8 +2,10 @@ package io.cordon.client;
 
 import io.cordon.protocol.Certificates;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.MerkleTree;
@@ -20,7 +22,8 @@ import java.util.stream.Stream;
 /**
  * Builds and verifies receipt records. Version 1 contains its epochs, and version 2 takes them from
  * the epoch file. Version 3 is version 2 with endorsements that complete f + 1 domains. Those of
- * version 4 complete f + 2, so it stays valid if f rises by one.
+ * version 4 complete f + 2, so it stays valid if f rises by one. Version 5 has the further domains
+ * that {@link Endorsements#getReceiptDomainCount} requires after exclusions.
  */
 public final class ReceiptRecords {
   private ReceiptRecords() {}
@@ -190,7 +193,7 @@ public final class ReceiptRecords {
         && !content.getCertificate().getStatement().getSummary().getRequiresEndorsements()) {
       return;
     }
-    int domainCount = roster.getMaxFaulty() + (record.getFormatVersion() == 4 ? 2 : 1);
+    int domainCount = getDomainCount(record.getFormatVersion(), roster);
     Receipt endorsed =
         verifier.attachEndorsements(minimal, receipt.getEndorsementsList(), roster, domainCount);
     if (endorsed == null) {
@@ -205,14 +208,28 @@ public final class ReceiptRecords {
     }
   }
 
+  private static int getDomainCount(int formatVersion, Roster roster)
+      throws InvalidMessageException {
+    if (formatVersion < 5) {
+      return roster.getMaxFaulty() + (formatVersion == 4 ? 2 : 1);
+    }
+    int domainCount = Endorsements.getReceiptDomainCount(roster);
+    if (domainCount <= roster.getMaxFaulty() + 2) {
+      throw new InvalidMessageException(
+          "receipt has format_version 5, but epoch %d requires at most f + 2 domains",
+          roster.getEpoch());
+    }
+    return domainCount;
+  }
+
   /** The version states how many domains signed, which the verifiers check. */
   private static int selectFormatVersion(Receipt receipt, Roster roster) {
     if (receipt.getEndorsementsCount() == 0) {
       return 2;
     }
-    return countSigningDomains(receipt, roster, roster::isActiveHost) > roster.getMaxFaulty() + 1
-        ? 4
-        : 3;
+    int surplusCount =
+        countSigningDomains(receipt, roster, roster::isActiveHost) - roster.getMaxFaulty() - 1;
+    return 3 + Math.clamp(surplusCount, 0, 2);
   }
 
   /** Returns whether {@code record} is verified against {@link ClusterIdentity#getKnownChain}. */
@@ -220,7 +237,9 @@ public final class ReceiptRecords {
     int version = record.getFormatVersion();
     boolean hasEndorsements = record.getReceipt().getReceipt().getEndorsementsCount() > 0;
     return record.hasReceipt()
-        && (hasEndorsements ? version == 3 || version == 4 : version == 2)
+        && (hasEndorsements
+            ? version >= 3 && version <= Limits.RECEIPT_FORMAT_VERSION
+            : version == 2)
         && record.getEpochsCount() == 0;
   }
 
@@ -233,7 +252,7 @@ public final class ReceiptRecords {
     int endorsementCount = record.getReceipt().getReceipt().getEndorsementsCount();
     if (record.getFormatVersion() != 1 || endorsementCount > 0) {
       throw new InvalidMessageException(
-          "receipt has format_version %d, %d epochs and %d endorsements, expected version 1, or version 2 to 4 without epochs, and endorsements exactly from version 3",
+          "receipt has format_version %d, %d epochs and %d endorsements, expected version 1, or version 2 to 5 without epochs, and endorsements exactly from version 3",
           record.getFormatVersion(), record.getEpochsCount(), endorsementCount);
     }
     EpochChain chain = new EpochChain(cluster).extendChain(record.getEpochsList());

@@ -3,18 +3,25 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.HeaderSignature;
+import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A receipt of f + 2 domains, from a time at which exclusions had lowered f to 1. */
+/**
+ * A receipt with the fewest domains that a client accepts, from a time at which exclusions had
+ * lowered f to 1.
+ */
 class ReadmissionReceiptTest {
   private static final int REMAINING_DOMAIN_COUNT = 6;
 
@@ -24,9 +31,6 @@ class ReadmissionReceiptTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Readmissions that raise f by two invalidate the receipts of the time before",
-      messagePattern = "--allow-unendorsed accepts it")
   void aReceiptVerifiesAfterReadmissionsRaiseFByTwo() throws InvalidMessageException {
     assertVerifiesAfterReadmissions(10);
   }
@@ -40,13 +44,25 @@ class ReadmissionReceiptTest {
       authority.excludeDomain(domain, List.of(), 1);
     }
     Request request = Request.getDefaultInstance();
+    VerifiedState state =
+        VerifiedState.verifyState(cluster.getIdentity(), null, false, authority.certifyState(2));
+    Receipt signed = authority.createReceipt(request, ByteString.EMPTY);
+    var unsigned = List.of(ResultHeaders.Unsigned.createEndorsement(signed.getHeader()));
+    List<HeaderSignature> endorsements =
+        IntStream.range(0, REMAINING_DOMAIN_COUNT)
+            .mapToObj(
+                host -> ResultHeaders.signHeaders(cluster.createHostSigner(host), host, unsigned))
+            .map(headers -> headers.getFirst().getSignature())
+            .toList();
+    Receipt receipt =
+        new ReceiptVerifier(cluster.getIdentity())
+            .attachEndorsements(
+                signed,
+                endorsements,
+                state.getRoster(),
+                Endorsements.getReceiptDomainCount(state.getRoster()));
     VerifiableRecord record =
-        new Outcome.Certified(
-                cluster.signRequest(request),
-                authority.createReceipt(request, ByteString.EMPTY),
-                VerifiedState.verifyState(
-                    cluster.getIdentity(), null, false, authority.certifyState(2)))
-            .toRecord();
+        new Outcome.Certified(cluster.signRequest(request), receipt, state).toRecord();
     for (int domain = REMAINING_DOMAIN_COUNT; domain < domainCount; domain++) {
       authority.resetDomain(domain, /* removed= */ false, 3);
     }

@@ -28,11 +28,13 @@ public final class Endorsements {
     return quorum < getRequiredDomainCount(roster);
   }
 
+  /** Returns whether the view's quorum is too few domains for a receipt. */
   public static boolean isRequired(LocalClusterState clusterState, View view) {
-    return isRequired(
-        clusterState.getGlobalState().getProtocolVersion(),
-        clusterState.getRoster(),
-        Views.getQuorum(view));
+    int protocolVersion = clusterState.getGlobalState().getProtocolVersion();
+    Roster roster = clusterState.getRoster();
+    return ProtocolFeature.LEARNERS.isEnabled(protocolVersion)
+        ? Views.getQuorum(view) < getReceiptDomainCount(roster)
+        : isRequired(protocolVersion, roster, Views.getQuorum(view));
   }
 
   /**
@@ -41,6 +43,19 @@ public final class Endorsements {
    */
   public static int getRequiredDomainCount(Roster roster) {
     return Math.min(roster.getMaxFaulty() + 2, roster.getActiveDomains().size());
+  }
+
+  /**
+   * Returns how many domains must sign or endorse a receipt. They also exceed the f that
+   * readmitting every excluded domain would give, so that the record verifies afterwards. That is
+   * more than f + 2 only after four or more exclusions.
+   */
+  public static int getReceiptDomainCount(Roster roster) {
+    return Math.max(
+        getRequiredDomainCount(roster),
+        Math.min(
+            Quorums.getMaxFaulty(roster.getConfiguredDomainCount()) + 1,
+            roster.getActiveDomains().size() - roster.getMaxFaulty()));
   }
 
   /** Returns the replica id in an endorser's statements: {@code object}, which no replica has. */

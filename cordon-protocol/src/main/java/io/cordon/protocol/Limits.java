@@ -6,7 +6,7 @@ import io.cordon.protocol.proto.Parameters;
 public final class Limits {
   public static final int MIN_GENESIS_FORMAT_VERSION = 1;
   public static final int GENESIS_FORMAT_VERSION = 5;
-  public static final int RECEIPT_FORMAT_VERSION = 4;
+  public static final int RECEIPT_FORMAT_VERSION = 5;
   public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
 

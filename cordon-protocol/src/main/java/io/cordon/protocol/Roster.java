@@ -19,6 +19,7 @@ public final class Roster {
   private final Membership membership;
   private final ByteString digest;
   private final List<Integer> activeDomains;
+  private final int configuredDomainCount;
   private final BitSet activeDomainSet = new BitSet();
   private final List<List<Integer>> activeHostsByDomain;
 
@@ -28,6 +29,8 @@ public final class Roster {
     this.activeDomains =
         IntStream.range(0, getDomainCount()).filter(this::isActiveDomain).boxed().toList();
     activeDomains.forEach(activeDomainSet::set);
+    this.configuredDomainCount =
+        (int) membership.getDomainsList().stream().filter(domain -> !domain.getRemoved()).count();
     List<List<Integer>> hostLists = new ArrayList<>();
     for (int domain = 0; domain < getDomainCount(); domain++) {
       hostLists.add(new ArrayList<>());
@@ -55,6 +58,11 @@ public final class Roster {
   /** Returns the number of domain indexes, inactive ones included. */
   public int getDomainCount() {
     return membership.getDomainsCount();
+  }
+
+  /** Returns the number of domains that are active or excluded, and not removed. */
+  public int getConfiguredDomainCount() {
+    return configuredDomainCount;
   }
 
   /** Returns the number of host indexes, inactive ones included. */

@@ -74,7 +74,7 @@ final class ReceiptChecker {
                     verified,
                     receipt.getEndorsementsList(),
                     state.getRoster(),
-                    Endorsements.getRequiredDomainCount(state.getRoster()));
+                    Endorsements.getReceiptDomainCount(state.getRoster()));
             return endorsed == null
                 ? new Verification(
                     verifier.attachReplicaEndorsements(

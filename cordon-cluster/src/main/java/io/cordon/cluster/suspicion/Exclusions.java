@@ -91,11 +91,7 @@ public final class Exclusions {
   public void excludeDomains() {
     Roster roster = state.roster;
     int threshold = roster.getMaxFaulty() + 1;
-    int configuredCount =
-        (int)
-            roster.getMembership().getDomainsList().stream()
-                .filter(domain -> !domain.getRemoved())
-                .count();
+    int configuredCount = roster.getConfiguredDomainCount();
     // The removal of an excluded domain allows a further exclusion, even if it lowers f.
     int allowedCount =
         Math.min(

@@ -41,12 +41,12 @@ final class EndorserSelector {
    */
   boolean hasSurplusHolders() {
     return role.getHolders().size()
-        > Endorsements.getRequiredDomainCount(context.clusterState.getRoster());
+        > Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
   }
 
   /** Returns how many domains the members and complete learners that are not slow leave missing. */
   int countMissingHolders() {
-    int missingCount = Endorsements.getRequiredDomainCount(context.clusterState.getRoster());
+    int missingCount = Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
     for (Member holder : role.getHolders()) {
       missingCount -= context.slowSigners.isSlow(holder.getHost(), context.getNowMs()) ? 0 : 1;
     }

@@ -167,7 +167,7 @@ public final class SignatureCollector {
   private int countMissingDomains() {
     Roster roster = context.clusterState.getRoster();
     return requiresEndorsements
-        ? Endorsements.getRequiredDomainCount(roster) - roster.countActiveDomains(signerDomains)
+        ? Endorsements.getReceiptDomainCount(roster) - roster.countActiveDomains(signerDomains)
         : 0;
   }
 

@@ -32,7 +32,8 @@ final class EndorsementVectors {
   private void addVersion4Vectors() {
     VerifiableRecord.Builder record = createReceipt(List.of(), 1, 8, 9).setFormatVersion(4);
     addVector("receipt of version 4", "", "", record);
-    addVector("endorsements in version 5", "F3", "format_version", record.setFormatVersion(5));
+    addVector("endorsements in version 5", "R10", "format_version", record.setFormatVersion(5));
+    addVector("endorsements in version 6", "F3", "format_version", record.setFormatVersion(6));
     addVector(
         "omitted endorsements in version 4",
         "F3",

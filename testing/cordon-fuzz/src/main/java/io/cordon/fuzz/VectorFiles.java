@@ -34,6 +34,11 @@ final class VectorFiles {
     RetiredKeyVectors retired = new RetiredKeyVectors(records.samples);
     writeDirectory(
         directory.resolve(RetiredKeyVectors.DIRECTORY_NAME), retired.identity, retired.vectors);
+    ReadmissionVectors readmitted = new ReadmissionVectors(records.samples);
+    writeDirectory(
+        directory.resolve(ReadmissionVectors.DIRECTORY_NAME),
+        readmitted.identity,
+        readmitted.vectors);
   }
 
   private static void writeDirectory(

@@ -49,7 +49,7 @@ class RecordVectorsTest {
     try (Stream<Path> files = Files.walk(directory)) {
       names = files.filter(Files::isRegularFile).map(directory::relativize).toList();
     }
-    assertThat(names).hasSize(11);
+    assertThat(names).hasSize(14);
     for (Path name : names) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
@@ -117,6 +117,13 @@ class RecordVectorsTest {
   @MethodSource("listGrowthVectors")
   void aRecordIsJudgedByTheLargestLaterF(RecordVectors.Vector vector) throws Exception {
     assertVerdict(createChecker("generated/" + GrowthVectors.DIRECTORY_NAME), vector);
+  }
+
+  @Test
+  void aReceiptOfVersion5OutlastsReadmissions() throws Exception {
+    for (RecordVectors.Vector vector : new ReadmissionVectors(new SampleRecords()).vectors) {
+      assertVerdict(createChecker("generated/" + ReadmissionVectors.DIRECTORY_NAME), vector);
+    }
   }
 
   @Test
