@@ -112,16 +112,14 @@ final class ChangeFiles {
           deleteFile(store, file);
         }
       }
-      while (countBytes() > capacityBytes) {
+      while (exceedsCapacity()) {
         ChangeFile oldest = files.getFirst();
         LOG.warn(
             "Deleting the change file {} within its retention: the history exceeds {} bytes",
             oldest.getName(),
             capacityBytes);
         deleteFile(store, oldest);
-        if (oldest.isLoaded()) {
-          evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
-        }
+        evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
       }
       for (ChangeFile file : files) {
         if (!file.equals(executedOutput.openFile) && !file.equals(copiedOutput.openFile)) {
@@ -264,12 +262,14 @@ final class ChangeFiles {
   }
 
   private Usage measureUsage() {
-    long byteCount = countBytes();
-    return new Usage(byteCount, byteCount > capacityBytes, evictionTimeMs);
+    long byteCount = files.stream().mapToLong(ChangeFile::getByteCount).sum();
+    return new Usage(byteCount, exceedsCapacity(), evictionTimeMs);
   }
 
-  private long countBytes() {
-    return files.stream().mapToLong(ChangeFile::getByteCount).sum();
+  /** A file that is not loaded may be the oldest, so it must displace no other. */
+  private boolean exceedsCapacity() {
+    return files.stream().filter(ChangeFile::isLoaded).mapToLong(ChangeFile::getByteCount).sum()
+        > capacityBytes;
   }
 
   private StoreFiles openStore() throws IOException {

@@ -278,6 +278,26 @@ class ChangeStoreTest {
   }
 
   @Test
+  void unreadableFilesAtTheCapacityDisplaceNoNewerBlock() {
+    disk.capacityBytes = 200_000;
+    for (int start = 0; start < 9_000; start += 100) {
+      writeBlocks(chain, start, start + 100);
+    }
+    cluster.runForMs(11_000);
+    disk.files.setFailsReads(true);
+    restartStore();
+    writeBlocks(chain, 9_000, 10_000);
+    cluster.runForMs(11_000);
+
+    disk.files.setFailsReads(false);
+    cluster.runForMs(11_000);
+
+    assertThat(readPath(chain.createPath(10_000, 0)).getBlocksList()).isNotEmpty();
+    assertServes(chain, 10_000, 8_900);
+    assertThat(disk.files.countBytes()).isLessThanOrEqualTo(disk.capacityBytes);
+  }
+
+  @Test
   void copyingPausesAboveTheCapacity() {
     disk.capacityBytes = 20_000;
 
