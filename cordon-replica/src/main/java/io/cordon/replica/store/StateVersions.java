@@ -198,8 +198,10 @@ public final class StateVersions {
     }
   }
 
+  /** A failed write is repeated, because only a success resets {@link #getFailingMs}. */
   private boolean isDue(Candidate candidate) {
-    return candidate.logBytes - writtenLogBytes >= DUE_LOG_BYTES
+    return firstFailureMs != Long.MAX_VALUE
+        || candidate.logBytes - writtenLogBytes >= DUE_LOG_BYTES
         || candidate.units - writtenUnits >= DUE_UNITS;
   }
 
