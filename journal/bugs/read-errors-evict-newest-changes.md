@@ -6,6 +6,6 @@
 
 **Fix.** Only readable files count toward the capacity. Deleting nothing while a file is unreadable was rejected: a lasting error would fill the disk.
 
-**Test.** `ChangeStoreTest.unreadableFilesAtTheCapacityDisplaceNoNewerBlock` fails without the fix.
+**Test.** `ChangeStoreTest.unreadableFilesAtTheCapacityDisplaceNoNewerBlock` fails without the fix. With the fix, the finder's script passed in one run.
 
 **Cost.** Unreadable files take space beyond the share, until they are read or expire.
