@@ -20,4 +20,9 @@
 | Roles; what evidence discloses | The summaries name claims, fences and state pages |
 | Stack overflow | A jar has a deterministic depth limit. Only a built-in service depends on the stack. |
 | Request schema | It permits null fields, and says that `op` may have any case. Its enumeration stays in lower case for code generators. |
+| `--help` of `service recover`, `--idempotency-key`, `--allow-loss`, `gateway` and the exit codes; the commands with `--service-jar` | The code's. The help was shorter than the manual, and promised more. |
+| Where request data is; what a manager writes; the roles; which storage is bounded; the age of a gateway's state | The summaries now name what the detailed pages did |
+| Installing a host at a time | Only a patch release, as the playbook enforces. No two minor releases share a protocol version. |
+| Framing with retired keys; `cluster down` | The product was changed to meet the stronger statement |
+| Serving during `set_service`; one JDK call; hosts that catch up; shed requests; the time to displace blocking members | The stronger statement stands, and the shortfall is a [known issue](../../docs/known-issues.md) |
 | `epochs.json`; exit code 3; evidence size; costly behaviors | The code's: not needed in epoch 0 or version 1; from `manager`; 16 MiB - 4 KiB; five |

@@ -53,7 +53,7 @@ final class ChangePrepareCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "OBJECT",
       description =
-          "Remove hosts although they may have the last copies of these objects, and let these objects serve although f domains hold every copy.")
+          "Accept the loss of these objects' writes: skip the waits and limits of a removal, allow fewer than f + 2 copies, and serve although f domains hold every copy.")
   List<Integer> allowedLossObjects = new ArrayList<>();
 
   @Option(

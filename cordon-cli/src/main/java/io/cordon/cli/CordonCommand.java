@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     versionProvider = VersionProvider.class,
     footer = {
       "%nIn a source checkout, 'bin/cordon demo' shows a compromise and its repair.",
-      "Exit codes: 0 success, 1 failed check or operation, 2 wrong usage or input."
+      "Exit codes: 0 success, 1 failed check or operation, 2 wrong usage or input, 3 a manager has found conflicting histories."
     })
 public final class CordonCommand {
   static final int EXIT_SUCCESS = 0;

@@ -47,7 +47,7 @@ final class GatewayCommand implements Callable<Integer> {
       required = true,
       paramLabel = "PATH",
       description =
-          "A client key file, or a directory in which each NAME.key has a NAME.token or a client certificate NAME.crt. Absent tokens are created. Changed files are reloaded within 2 s, and all on SIGHUP.")
+          "A client key file, or a directory in which each NAME.key has a NAME.token or a client certificate NAME.crt. A key with neither gets a new token. Changed files are reloaded within 2 s, and all on SIGHUP.")
   Path keyPath;
 
   @Option(

@@ -53,7 +53,8 @@ final class RequestCommand implements Callable<Integer> {
   @Option(
       names = "--idempotency-key",
       paramLabel = "TEXT",
-      description = "Requests with the same key execute once.")
+      description =
+          "Requests with the same key for one object execute once within --retention. Each line of a batch derives its own key.")
   @Nullable String idempotencyKey;
 
   @Option(

@@ -54,7 +54,7 @@ paths:
       operationId: getEpochs
       security: [{token: []}, {certificate: []}]
       responses:
-        "200": {description: The epochs.json that verifies every receipt so far., content: {application/json: {}}}
+        "200": {description: "The epochs.json for every receipt so far. Some receipts of earlier releases also need verify --allow-unendorsed.", content: {application/json: {}}}
         "401": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/Problem"}
   /v1/revoked-receipts:
@@ -136,7 +136,8 @@ components:
       required: [op, prescription_id]
       description: >-
         A field that the operation does not have is answered with INVALID_ARGUMENT, unless it is null.
-        The schema lists op in lower case, and the gateway accepts any letter case.
+        The schema checks only that an operation has its own fields, with their types, so omit the others.
+        It lists op in lower case, and the gateway accepts any letter case.
       additionalProperties: {type: "null"}
       properties:
         op: {enum: [register, authorize, reverse, rebill, cancel, reinstate, get, history]}
