@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits client requests. Every refusal that needs no signature check comes before it. Only the
  * first copy of an authentic, unexpired request is charged to its client. Other copies are charged
- * to their connection, so neither a forger nor a proposer that replays can block a client.
+ * to their connection and deferred by the proposer, so neither a forger nor a proposer that replays
+ * can block a client.
  */
 final class RequestIntake {
   static final int DEFAULT_REQUESTS_PER_SECOND = 5_000;
@@ -177,6 +178,7 @@ final class RequestIntake {
     if (chargedSignatures.get(signature) != null
         || call.request.getRequest().getDeadlineMs() < context.clusterState.getLogTimeMs()) {
       copyCounts.put(copy, new CopyCount(copyCount + 1, context.getNowMs()));
+      call.repeated = true;
       return replayLimiter.tryAcquire(copy.connectionId(), 1, context.getNowMs())
           ? null
           : new Rejection(

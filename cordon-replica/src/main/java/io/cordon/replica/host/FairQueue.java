@@ -60,6 +60,11 @@ public final class FairQueue<T> {
     return dropped;
   }
 
+  /** Returns the item that {@link #pollItem} would remove. */
+  public @Nullable T peekItem() {
+    return queues.isEmpty() ? null : queues.firstEntry().getValue().getFirst();
+  }
+
   public @Nullable T pollItem() {
     Map.Entry<Long, ArrayDeque<T>> first = queues.pollFirstEntry();
     if (first == null) {

@@ -18,6 +18,15 @@ import java.util.function.BooleanSupplier;
  * forgets at random, which only admits more.
  */
 public final class ReplayFilter {
+  /** What this host knows of a request in one view. */
+  public enum RequestState {
+    NEW,
+    /** Another copy may execute first. */
+    PROPOSED,
+    /** It has executed or expired. */
+    SETTLED
+  }
+
   public static final int ROUNDS_PER_REPLAY = 4;
   public static final int OWN_BURST_REPLAYS = 16;
 
@@ -61,7 +70,7 @@ public final class ReplayFilter {
     boolean hasNewRequest = false;
     for (int index = 0; index < keys.length; index++) {
       long hash = computeHash(keys[index], viewNumber);
-      if (requests.get(index).getRequest().getDeadlineMs() >= clusterState.getLogTimeMs()
+      if (!isExpired(requests.get(index))
           && (!isKnown(hash, round)
               || (index == 0 && isProposedByOther(hash, host) && isAddressed.getAsBoolean()))) {
         hosts[getIndex(hash)] = (short) host;
@@ -80,6 +89,21 @@ public final class ReplayFilter {
     for (long key : keys) {
       putEntry(computeHash(key, viewNumber), EXECUTED);
     }
+  }
+
+  public RequestState getRequestState(long viewNumber, SignedRequest request) {
+    if (isExpired(request)) {
+      return RequestState.SETTLED;
+    }
+    long hash = computeHash(Batches.listRequestKeys(List.of(request))[0], viewNumber);
+    if (!isKnown(hash, clusterState.getCommitIndex())) {
+      return RequestState.NEW;
+    }
+    return rounds[getIndex(hash)] == EXECUTED ? RequestState.SETTLED : RequestState.PROPOSED;
+  }
+
+  private boolean isExpired(SignedRequest request) {
+    return request.getRequest().getDeadlineMs() < clusterState.getLogTimeMs();
   }
 
   private boolean tryChargeReplay(int host, long round) {

@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.RequestTags;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.ClientConnection;
+import io.cordon.replica.host.ReplayFilter.RequestState;
 import io.cordon.replica.host.ReplicaContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +39,12 @@ public final class ClientCall {
 
   /** What the request's batch may purge in addition, because the host is short of disk space. */
   public int extraPurgeUnits;
+
+  /** The request had expired on arrival, or this host had already accepted a copy of it. */
+  public boolean repeated;
+
+  /** The proposer's latest estimate of whether the request will execute. */
+  RequestState requestState = RequestState.NEW;
 
   /** The request has left this host in a batch, so it may execute and cannot be refused. */
   boolean forwarded;
@@ -101,6 +108,14 @@ public final class ClientCall {
     newWindow.acquireCredits(this);
   }
 
+  /** Returns the call's credits before its reply. */
+  void releaseCredits() {
+    if (window != null) {
+      window.releaseCredits(this);
+      window = null;
+    }
+  }
+
   void sendReceipt(Receipt.Builder receipt, ReceiptSender sender) {
     sendReply(
         ManagerMessage.newBuilder().setReceipt(receipt),
@@ -148,8 +163,8 @@ public final class ClientCall {
     answered = true;
     if (window != null && reply.hasReceipt()) {
       window.recordReceipt(this);
-    } else if (window != null) {
-      window.releaseCredits(this);
+    } else {
+      releaseCredits();
     }
     ManagerMessage message = reply.setCallId(callId).build();
     replyRecorder.accept(message);

@@ -13,7 +13,6 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
-import io.cordon.replica.host.RoundBucket;
 import io.cordon.replica.host.RoundSchedule;
 import io.cordon.replica.ordering.ClientCall.Rejection;
 import io.cordon.replica.store.BatchStore;
@@ -46,6 +45,10 @@ public final class Proposer {
   public static final Rejection NO_QUORUM =
       new Rejection(RefusalReason.REFUSAL_REASON_NO_QUORUM, "the group has fewer than q members");
 
+  private static final Rejection EXCESS_REPEAT =
+      createUnavailable(
+          "repeated and expired requests exceed their share of the proposer's batches");
+
   private static final long INTERVAL_PER_UNORDERED_BATCH_MS = 6;
 
   /** With this many unordered batches, the next one may wait for a whole round. */
@@ -68,16 +71,13 @@ public final class Proposer {
   private final Voter voter;
   private final BiConsumer<ByteString, Batch> proposalListener;
 
-  private final RedundancyCharges redundancy = new RedundancyCharges();
-  private final RecentRepeats repeats = new RecentRepeats();
+  private final ProposalBudget budget;
   private final CallQueue calls = new CallQueue();
   private final Map<ByteString, PendingBatch> pendingBatches = new LinkedHashMap<>();
   private final Map<ByteString, PendingBatch> unorderedBatches = new LinkedHashMap<>();
-  private final RoundBucket proposalTokens = new RoundBucket(BURST_BATCHES);
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
-  private int lastUsefulBytes;
 
   /**
    * For {@link #CONGESTED_ORDER_ROUNDS}, every batch has taken that many to be ordered, where five
@@ -100,6 +100,7 @@ public final class Proposer {
     this.execution = execution;
     this.voter = voter;
     this.proposalListener = proposalListener;
+    budget = new ProposalBudget(context, role);
     admission = new AdmissionQueue(context, this::getLocalDelayMs);
   }
 
@@ -127,7 +128,7 @@ public final class Proposer {
     context.load.recordBatch(executed.results().size());
     admission.recordExecuted(
         pendingBatches.containsKey(entry.getBatchDigest()) ? 0 : executed.results().size());
-    lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
+    budget.recordExecuted(entry, executed, pendingBatches.get(entry.getBatchDigest()));
 
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
       PendingBatch.Outcome outcome = new PendingBatch.Outcome(executed);
@@ -220,11 +221,7 @@ public final class Proposer {
    * after {@link #recordExecuted}, which exempts newly signed repeats.
    */
   public void chargeBatch(StoredBatch stored) {
-    int roundCount = redundancy.chargeBatch(stored.sizeKib, Math.ceilDiv(lastUsefulBytes, 1 << 10));
-    voter.chargeProposer(stored, roundCount);
-    if (stored.proposerReplicaId == role.getReplicaId()) {
-      proposalTokens.takeTokens(roundCount, context.clusterState.getCommitIndex());
-    }
+    voter.chargeProposer(stored, budget.chargeBatch(stored));
   }
 
   /** Replies to every unanswered call, because the copy is being closed. */
@@ -311,16 +308,18 @@ public final class Proposer {
     while (calls.hasWaitingCalls()
         && unorderedBatches.size()
             < (role.isMember() ? MAX_UNORDERED_BATCHES : Limits.MAX_UNORDERED_LEARNER_BATCHES)
-        && proposalTokens.getTokenCount(context.clusterState.getCommitIndex()) > 0) {
-      List<ClientCall> batchCalls = calls.takeBatch();
-      if (!context.replays.tryAdmitProposal(
-          context.localHost,
-          getViewNumber(),
-          batchCalls.stream().map(call -> call.request).toList(),
-          /* isAddressed= */ () -> false)) {
+        && budget.hasToken()) {
+      ProposalBudget.Selection selection = budget.selectCalls(calls);
+      List<ClientCall> batchCalls = selection.calls();
+      if (batchCalls.isEmpty()
+          || !context.replays.tryAdmitProposal(
+              context.localHost,
+              getViewNumber(),
+              batchCalls.stream().map(call -> call.request).toList(),
+              /* isAddressed= */ () -> false)) {
         // They leave with the next new request, or when the budget allows.
-        calls.restoreBatch(batchCalls);
-        return;
+        batchCalls.forEach(calls::deferCall);
+        break;
       }
       // While votes wait for room in blocks, small batches, such as those of hedges, are merged.
       boolean slowed =
@@ -329,14 +328,16 @@ public final class Proposer {
       // However many proposers the clients try, a congested object gets one batch a round. If
       // members block the object instead, that debt would only delay its recovery.
       int proposerCount = congested ? batches.countActiveProposers() : 1;
-      proposalTokens.takeTokens(
-          slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, proposerCount) : 1,
-          context.clusterState.getCommitIndex());
-      proposeBatch(batchCalls);
+      int tokenCount = slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, proposerCount) : 1;
+      budget.recordProposal(proposeBatch(batchCalls), selection, tokenCount);
+    }
+    calls.limitDeferredCalls(context.getNowMs()).forEach(call -> refuseCall(call, EXCESS_REPEAT));
+    if (calls.hasDeferredCalls()) {
+      admission.admitCalls();
     }
   }
 
-  private void proposeBatch(List<ClientCall> batchCalls) {
+  private StoredBatch proposeBatch(List<ClientCall> batchCalls) {
     // The batch outlasts a probe, so one request to a witness suffices for a complaint. Validators
     // whose log time lags accept it too. Distinct expiries give repeated requests distinct digests.
     long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 2;
@@ -379,6 +380,7 @@ public final class Proposer {
         });
     proposalListener.accept(stored.digest, batch);
     context.schedule.syncBeforeSubmission(batches, () -> voter.startVoting(stored));
+    return stored;
   }
 
   private boolean isStalled(PendingBatch pending) {
@@ -424,6 +426,7 @@ public final class Proposer {
   private void abandonBatch(PendingBatch pending, boolean retry) {
     pendingBatches.remove(pending.getDigest());
     unorderedBatches.remove(pending.getDigest());
+    budget.refundBatch(pending.stored);
     if (!pending.repeated) {
       pending.calls.forEach(retry ? this::retryCall : this::abandonCall);
     }
@@ -443,9 +446,7 @@ public final class Proposer {
   }
 
   private void refuseWaitingCalls(Rejection rejection) {
-    while (calls.hasWaitingCalls()) {
-      calls.takeBatch().forEach(call -> refuseCall(call, rejection));
-    }
+    calls.removeWaitingCalls().forEach(call -> refuseCall(call, rejection));
   }
 
   private void refuseCall(ClientCall call, Rejection rejection) {

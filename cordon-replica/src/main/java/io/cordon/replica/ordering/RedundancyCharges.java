@@ -6,8 +6,8 @@ package io.cordon.replica.ordering;
  * requests.
  */
 final class RedundancyCharges {
-  private static final int MIN_ROUNDS = 3;
-  private static final int KIB_PER_ROUND = 4;
+  static final int MIN_ROUNDS = 3;
+  static final int KIB_PER_ROUND = 4;
   private static final int RECENT_BATCH_COUNT = 128;
 
   private double creditKib;
@@ -30,9 +30,16 @@ final class RedundancyCharges {
     return chargeSize(Math.max(0, sizeKib - usefulKib));
   }
 
+  /**
+   * Returns the charge for {@code redundantKib} if {@code shareCount} proposers share the credit.
+   */
+  int countSizeRounds(int redundantKib, int shareCount) {
+    return (int) Math.max(0, redundantKib - creditKib / shareCount) / KIB_PER_ROUND;
+  }
+
   private int chargeSize(int redundantKib) {
-    double coveredKib = Math.min(redundantKib, creditKib);
-    creditKib -= coveredKib;
-    return (int) (redundantKib - coveredKib) / KIB_PER_ROUND;
+    int roundCount = countSizeRounds(redundantKib, /* shareCount= */ 1);
+    creditKib -= Math.min(redundantKib, creditKib);
+    return roundCount;
   }
 }
