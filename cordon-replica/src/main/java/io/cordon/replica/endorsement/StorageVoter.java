@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
+import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.ReplicaContext;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -81,6 +82,10 @@ final class StorageVoter {
     }
     ByteString digest = MessageDigests.hashBatch(batch);
     Proposal proposal = proposalsByDigest.get(digest);
+    if ((proposal == null || !proposal.authenticated)
+        && !context.endorserBudget.admitsBatch(sender.getHost(), batch)) {
+      return;
+    }
     if (proposal == null) {
       if (chain.isRecentlyOrdered(digest)
           || !budget.tryCharge(
@@ -113,11 +118,14 @@ final class StorageVoter {
       return;
     }
     ClientDirectory clients = context.clusterState.getClients();
+    BatchBudget.Reservation reservation =
+        context.endorserBudget.reserveBatch(sender.getHost(), batch, () -> proposal.authenticated);
     context.batchQueue.addJob(
         sender.getHost(),
         () -> context.sessions.findInvalidRequest(batch, clients),
         invalidIndex -> {
           if (invalidIndex >= 0) {
+            reservation.chargeCost();
             proposal.nextVoteMs = Long.MAX_VALUE;
             context.metrics.rejectedItems.accept(1);
           } else {

@@ -343,6 +343,11 @@ public final class ExecutionPipeline {
     return hasReachedCatchUpHeight() && getLagMs() <= MAX_LAG_MS;
   }
 
+  /** Returns whether the copy knows every entry up to the feed's head. */
+  public boolean hasCompleteOrder() {
+    return order.isComplete();
+  }
+
   /** An abandoned height does not call the service. */
   private boolean isHung(long height) {
     return order.findPosition(height) instanceof Position position

@@ -40,6 +40,13 @@ public final class ReplicaContext {
   public final FeedMonitor feed;
   public final LoadMonitor load;
   public final ReplayFilter replays;
+
+  /** For proposals to this host's copies. A batch is useful once it is ordered. */
+  public final BatchBudget voterBudget = new BatchBudget(this);
+
+  /** For proposals to its endorser, which need not learn the order. Authentic ones are useful. */
+  public final BatchBudget endorserBudget = new BatchBudget(this);
+
   public final RoundSchedule schedule = new RoundSchedule(this);
   public final HeaderSigner signer;
   public final ServiceFaults serviceFaults;

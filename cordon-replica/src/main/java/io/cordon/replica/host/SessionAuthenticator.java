@@ -85,8 +85,12 @@ public final class SessionAuthenticator {
     return grants;
   }
 
-  /** {@code tags} is untrusted. It is ignored unless it has one tag for each request. */
-  public Verdict authenticateBatch(Batch batch, ByteString tags, ClientDirectory clients) {
+  /**
+   * {@code tags} is untrusted. It is ignored unless it has one tag for each request. {@code
+   * onSignature} runs for each request that is authenticated by its signature.
+   */
+  public Verdict authenticateBatch(
+      Batch batch, ByteString tags, ClientDirectory clients, Runnable onSignature) {
     boolean tagged = tags.size() == batch.getRequestsCount() * TAG_BYTES;
     Verdict verdict = Verdict.SIGNATURES;
     try {
@@ -95,6 +99,8 @@ public final class SessionAuthenticator {
             tagged ? tags.substring(i * TAG_BYTES, (i + 1) * TAG_BYTES) : ByteString.EMPTY;
         if (authenticateRequest(batch.getRequests(i), tag, batch.getObject(), clients)) {
           verdict = Verdict.TAGS;
+        } else {
+          onSignature.run();
         }
       }
       return verdict;

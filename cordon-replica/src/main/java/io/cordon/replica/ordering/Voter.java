@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.ComputeQueue;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.RoundBucket;
@@ -86,7 +87,12 @@ public final class Voter {
       stored.bundleDigest = proposal.bundleDigest();
       stored.bundleIndex = proposal.bundleIndex();
       context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      context.batchQueue.addJob(host, new AuthenticationJob(stored, batch, proposal.tags()));
+      // A copy with a gap in its order cannot tell which batches the log has ordered.
+      BatchBudget.Reservation reservation =
+          context.voterBudget.reserveBatch(
+              host, batch, execution.hasCompleteOrder() ? stored::isOrdered : () -> true);
+      context.batchQueue.addJob(
+          host, new AuthenticationJob(stored, batch, proposal.tags(), reservation));
     }
   }
 
@@ -163,6 +169,7 @@ public final class Voter {
         // Only redundant batches cause a debt, and a batch without a vote is not worth storing.
         && getTokens(proposer.getDomain()).getTokenCount(context.clusterState.getCommitIndex()) >= 0
         && batches.getUnorderedCount(proposer.getReplicaId()) < MAX_UNORDERED_PER_PROPOSER
+        && context.voterBudget.admitsBatch(host, batch)
         && context.replays.tryAdmitProposal(
             host,
             role.getGroup().getView().getNumber(),
@@ -243,11 +250,17 @@ public final class Voter {
     private final StoredBatch stored;
     private final Batch batch;
     private final ByteString tags;
+    private final BatchBudget.Reservation reservation;
+
+    /** The worker counts, and the event loop reads it after the task. */
+    private int signatureCount;
 
     /** The log relies on this being the configuration at the check of the batch's expiry. */
     private final ClientDirectory clients = context.clusterState.getClients();
 
-    AuthenticationJob(StoredBatch stored, Batch batch, ByteString tags) {
+    AuthenticationJob(
+        StoredBatch stored, Batch batch, ByteString tags, BatchBudget.Reservation reservation) {
+      this.reservation = reservation;
       this.stored = stored;
       this.batch = batch;
       this.tags = tags.size() <= MAX_TAG_BYTES ? tags : ByteString.EMPTY;
@@ -262,15 +275,17 @@ public final class Voter {
     public @Nullable Supplier<Verdict> prepareTask() {
       return isSettled(stored)
           ? null
-          : () -> context.sessions.authenticateBatch(batch, tags, clients);
+          : () -> context.sessions.authenticateBatch(batch, tags, clients, () -> signatureCount++);
     }
 
     @Override
     public void acceptResult(Verdict verdict) {
       if (verdict == Verdict.NOT_AUTHENTIC) {
+        reservation.chargeCost();
         context.metrics.rejectedItems.accept(1);
         return;
       }
+      reservation.setSignatureCount(signatureCount);
       stored.authenticated = true;
       if (verdict == Verdict.SIGNATURES) {
         stored.authenticConfigDigest = clients.getConfigDigest();

@@ -153,6 +153,9 @@ class SessionAuthenticatorTest {
   private Verdict authenticateRequest(SignedRequest request, ByteString key) {
     byte[] tag = SessionKeys.computeTag(key, MessageDigests.hashRequest(request.getRequest()));
     return sessions.authenticateBatch(
-        Batch.newBuilder().addRequests(request).build(), ByteString.copyFrom(tag), clients);
+        Batch.newBuilder().addRequests(request).build(),
+        ByteString.copyFrom(tag),
+        clients,
+        () -> {});
   }
 }
