@@ -13,4 +13,4 @@ a full budget already makes room by closing the connection with the oldest reply
 **Cost.** One entry of a linked set for each read and write of a client. Over 200 clients that all stop reading at once lose connections. Each connection still has its TLS state and an incomplete message of up to 32 KiB.
 The kernel's own socket buffers are bounded only by `net.ipv4.tcp_mem`.
 
-**Tests.** `ClientBuffersTest` and `ClientRepliesTest.aShortQueueIsNotExemptFromTheSharedBudget` fail without the fix.
+**Tests.** `ClientBuffersTest` and `ClientRepliesTest.aShortQueueIsNotExemptFromTheSharedBudget` fail without the fix. With it, the tester's script took a manager with a heap of 1,400 MiB from 218 to 523 MiB (1 run).
