@@ -17,7 +17,9 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,8 +132,9 @@ final class HistoryDownload {
     List<ManagementRecord> range = new ArrayList<>();
     ByteString digest = page.getPreviousDigest();
     long byteCount = 0;
+    Set<Long> expandedEpochs = new HashSet<>();
     for (ManagementRecord reduced : page.getRecordsList()) {
-      ManagementRecord record = expandRecord(reduced);
+      ManagementRecord record = expandRecord(reduced, expandedEpochs);
       byteCount += record.getSerializedSize();
       if (byteCount > MAX_UNVERIFIED_BYTES) {
         throw new InvalidMessageException(
@@ -173,11 +176,18 @@ final class HistoryDownload {
     return page;
   }
 
-  /** Restores a membership that the host reduced to its epoch field. */
-  private ManagementRecord expandRecord(ManagementRecord record) throws InvalidMessageException {
+  /**
+   * Restores a membership that the host reduced to its epoch field. An epoch has one record, so a
+   * page expands to no more than the memberships that the client holds.
+   */
+  private ManagementRecord expandRecord(ManagementRecord record, Set<Long> expandedEpochs)
+      throws InvalidMessageException {
     Membership membership = record.getMembershipChange().getMembership();
     if (!record.hasMembershipChange() || membership.getHostsCount() > 0) {
       return record;
+    }
+    if (!expandedEpochs.add(membership.getEpoch())) {
+      throw new InvalidMessageException("history page has epoch %d twice", membership.getEpoch());
     }
     ManagementRecord.Builder expanded = record.toBuilder();
     expanded

@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.fixtures.ScriptedAuthority;
@@ -103,6 +104,19 @@ class HistoryDownloadTest {
         };
     assertThat(queries.fetchHistory(new Deadline(60_000)).records())
         .isEqualTo(authority.getHistory());
+  }
+
+  @Test
+  void aPageThatRepeatsAReducedMembershipIsRejectedBeforeItsHash() {
+    authority.moveHost(1, 9_000, 1);
+    authority.recordMembership();
+    ManagementRecord.Builder reduced = ManagementRecord.newBuilder();
+    reduced.getMembershipChangeBuilder().getMembershipBuilder().setEpoch(1);
+    pageEditor =
+        reply -> reply.getHistoryBuilder().clearRecords().addRecords(reduced).addRecords(reduced);
+
+    assertThatThrownBy(() -> queries.fetchHistory(new Deadline(60_000)))
+        .hasMessageContaining("history page has epoch 1 twice");
   }
 
   @Test
