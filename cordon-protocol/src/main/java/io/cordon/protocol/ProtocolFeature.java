@@ -96,6 +96,8 @@ public enum ProtocolFeature {
   CURRENT_BUNDLE_VOTERS(5),
   /** An abandonment outlasts later views, unless unfenced members can have signed a request. */
   LATER_RECOVERY_VIEWS(5),
+  /** The global state lists long downtimes, which do not age the change history. */
+  LISTED_DOWNTIMES(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */

@@ -317,6 +317,7 @@ public final class ClusterState {
             .setService(configs.getCurrent().getService())
             .setTimeUnconfirmed(progress.getTimeUnconfirmed())
             .setRestartView(progress.getRestartView())
+            .addAllDowntimes(progress.getDowntimesList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

@@ -11,8 +11,10 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Timeouts;
+import io.cordon.protocol.Downtimes;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Downtime;
 import io.cordon.protocol.proto.DrainChange;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HostReport;
@@ -42,6 +44,12 @@ public final class Suspicion {
         .setActiveMs(progress.getActiveMs() + Math.min(gapMs, timeouts.maxIncrementMs));
     for (DomainBlock block : blocks) {
       progress.setHighestRound(Math.max(progress.getHighestRound(), block.round()));
+    }
+    if (gapMs >= Downtimes.MIN_DURATION_MS && state.isEnabled(ProtocolFeature.LISTED_DOWNTIMES)) {
+      List<Downtime> downtimes =
+          Downtimes.appendDowntime(progress.getDowntimesList(), logTimeMs - gapMs, logTimeMs);
+      progress.clearDowntimes().addAllDowntimes(downtimes);
+      state.changes.markGlobalStateChanged();
     }
     long graceEndMs = state.getActiveMs() + timeouts.graceMs;
     if (gapMs >= timeouts.stallMs) {

@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.Downtimes;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -53,7 +54,7 @@ public final class ChangeHistory {
     this.context = context;
     this.activeCopies = activeCopies;
     this.isBehind = isBehind;
-    store = new ChangeStore(context.environment, context.clusterState::getLogTimeMs);
+    store = new ChangeStore(context.environment, this::getRetentionClockMs);
     backfill = new ChangeBackfill(context, store);
     poller = new ChangeStatusPoller(context);
     context
@@ -143,6 +144,16 @@ public final class ChangeHistory {
           TransferMessage.newBuilder()
               .addChangeStatuses(ChangeStatus.newBuilder().addAllCopies(getStatuses().values())));
     }
+  }
+
+  /** Returns the log time without the downtimes that the retention period includes. */
+  private long getRetentionClockMs() {
+    long retentionMs = context.environment.getChangeDisk().getRetentionMs();
+    return retentionMs
+        + Downtimes.subtractUptime(
+            context.clusterState.getLogTimeMs(),
+            retentionMs,
+            context.clusterState.getGlobalState().getDowntimesList());
   }
 
   private boolean isEnabled() {

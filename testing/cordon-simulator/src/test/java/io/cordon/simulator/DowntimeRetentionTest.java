@@ -3,7 +3,6 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.adversary.Behaviors;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.OperatorAction;
@@ -35,9 +34,6 @@ class DowntimeRetentionTest {
   private final Simulation simulation = feed.simulation;
 
   @Test
-  @ExpectedFailure(
-      reason = "A downtime counts toward the retention of the change history",
-      messagePattern = "hosts say that they lack block")
   void aConsumerReadsTheChangesFromBeforeTheDowntimeAfterTheTimeIsConfirmed() {
     RunResult result =
         simulation.runScenario(
