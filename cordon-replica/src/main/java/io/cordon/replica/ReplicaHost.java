@@ -348,7 +348,9 @@ public final class ReplicaHost {
     if (replicas.findHolder(object) instanceof Replica learner
         && !learner.role.isMember()
         && Endorsements.isRequired(context.clusterState, learner.role.getGroup().getView())) {
-      status.setEndorserResults(learner.createEndorserResults());
+      status.setEndorserResults(
+          learner.createEndorserResults().toBuilder()
+              .setLastExecutedHeight(status.getEndorserResults().getLastExecutedHeight()));
     }
     return status.build();
   }
