@@ -92,7 +92,8 @@ final class RebuildMonitor {
     }
     long recordCount = rebuilding ? missingRecordCount.getAsLong() : 0;
     if (recordCount > 0) {
-      return "the standby lacks %d records of the management history".formatted(recordCount);
+      return "the standby lacks at least %d records of the management history"
+          .formatted(recordCount);
     }
     long exclusionCount = rebuilding ? incompleteExclusionCount.getAsLong() : 0;
     if (exclusionCount > 0) {

@@ -78,6 +78,7 @@ final class Standby implements LogApplication {
   private ClusterStateMachine stateMachine;
   private boolean validator;
   private long lastCommitMs;
+  private long appliedLogTimeMs;
   private long nextReportMs = Long.MIN_VALUE;
 
   /** The stored log's restart time. The log replaces it if over f domains start with this host. */
@@ -249,8 +250,17 @@ final class Standby implements LogApplication {
     return history.readPage(firstSequence, 1).stream().map(LinkedRecord::getRecord).toList();
   }
 
+  /** Returns a lower bound, because only its catch-up shows a standby the history's length. */
   long countMissingRecords() {
-    return isListed() ? historyRepair.countRecoverableRecords() : 0;
+    return Math.max(isListed() ? historyRepair.countRecoverableRecords() : 0, isBehind() ? 1 : 0);
+  }
+
+  /** After a lost disk, the feed can list this host as a standby before its epoch chain does. */
+  private boolean isBehind() {
+    return (isListed() || clusterState.getRoster().isStandby(context.host()))
+        && (appliedLogTimeMs == 0
+            || clusterState.getLogTimeMs() - appliedLogTimeMs
+                > context.cluster().getParameters().getSuspicionTimeoutMs());
   }
 
   HistoryPage answerHistoryQuery(HistoryQuery query) {
@@ -295,6 +305,7 @@ final class Standby implements LogApplication {
         stateMachine.applyCommit(
             commit.index(), commit.logTimeMs(), commit.startsTimeline(), blocks);
     lastCommitMs = environment.getMonotonicTimeMs();
+    appliedLogTimeMs = commit.logTimeMs();
     history.appendRecords(effects.records());
     archive.addRecords(commit, effects.acceptedRecords());
     feed.publishUpdate(effects.update());
@@ -337,6 +348,7 @@ final class Standby implements LogApplication {
     ApplicationSnapshot snapshot = createSnapshot();
     history.restartAt(snapshot.summary().getHistoryLength(), snapshot.summary().getHistoryDigest());
     ClusterUpdate update = stateMachine.createFullUpdate();
+    appliedLogTimeMs = update.getLogTimeMs();
     feed.restartAt(update.getCommitIndex());
     detectDowntime(update.getLogTimeMs());
   }

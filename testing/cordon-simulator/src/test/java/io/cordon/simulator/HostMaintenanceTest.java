@@ -21,6 +21,7 @@ import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +111,33 @@ class HostMaintenanceTest {
 
           simulation.cluster.getNetwork().removeFilter(noHistory);
           simulation.runForMs(5_000);
+          assertThat(getStatus(host).getNotReadyReason()).isEmpty();
+        });
+  }
+
+  @Test
+  void anEmptiedFollowerIsNotReadyUntilItHasCaughtUp() {
+    runUnderLoad(
+        4,
+        3,
+        () -> {
+          simulation.runForMs(45_000);
+          SimulatedHost host =
+              simulation.cluster.getHosts().stream()
+                  .filter(standby -> !getStatus(standby).getValidator())
+                  .findFirst()
+                  .orElseThrow();
+          Set<Channel> logChannels = Set.of(Channel.CATCH_UP, Channel.FAILOVER, Channel.HISTORY);
+          SimulatedNetwork.Filter noLog =
+              (_, receiver, channel, _) ->
+                  receiver != host.getIndex() || !logChannels.contains(channel);
+          simulation.cluster.getNetwork().addFilter(noLog);
+          replaceDisk(host);
+          simulation.runForMs(20_000);
+          assertThat(getStatus(host).getNotReadyReason()).contains("management history");
+
+          simulation.cluster.getNetwork().removeFilter(noLog);
+          simulation.runForMs(10_000);
           assertThat(getStatus(host).getNotReadyReason()).isEmpty();
         });
   }
