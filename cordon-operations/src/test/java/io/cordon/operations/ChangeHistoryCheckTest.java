@@ -66,6 +66,20 @@ class ChangeHistoryCheckTest {
     assertThat(listAwaitedHosts(Duration.ofHours(24).plusMillis(1))).isEmpty();
   }
 
+  /** A saturated host needs more than a day at this rate, unless the chain is short. */
+  @Test
+  void fDomainsThatCopySlowlyAreAwaitedUntilTheirProgressEnds() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+    setState(CHANGE_HISTORY_STATE_COPYING, 2, 3);
+    for (Duration time = Duration.ZERO; time.toHours() < 1; time = time.plusSeconds(30)) {
+      long missingMs = MISSING_MS - time.toMillis() * 3 / 2;
+      copiesByHost.replaceAll((_, copy) -> copy.toBuilder().setMissingChangeMs(missingMs).build());
+      assertThat(listAwaitedHosts(time)).as("awaited hosts after %s", time).hasSize(2);
+    }
+
+    assertThat(listAwaitedHosts(Duration.ofSeconds(3_631))).isEmpty();
+  }
+
   @Test
   void theOnlyHolderIsAwaitedWithoutProgress() {
     setState(CHANGE_HISTORY_STATE_COPYING, 0);

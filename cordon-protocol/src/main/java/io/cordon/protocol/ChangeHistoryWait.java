@@ -14,20 +14,19 @@ import java.util.stream.Stream;
  * stored if f + 2 domains report it complete, so that two correct ones have it, or if no holder is
  * copying it.
  *
- * <p>A hostile holder can claim to copy for ever. So holders that fall behind a schedule count as
+ * <p>A hostile holder can claim to copy for ever. So holders that report no progress count as
  * faulty, and the wait ignores those of up to f domains if another holder has finished.
  */
 public final class ChangeHistoryWait {
-  /** The schedule starts this long after a holder's first report. */
-  private static final long GRACE_PERIOD_MS = Duration.ofMinutes(1).toMillis();
+  private static final long PROGRESS_TIMEOUT_MS = Duration.ofMinutes(1).toMillis();
 
   private static final long MAX_COPY_DURATION_MS = Duration.ofDays(1).toMillis();
 
   private record Copy(int object, int host) {}
 
-  private record FirstReport(long timeMs, long missingMs) {}
+  private record Progress(long timeMs, long missingMs) {}
 
-  private final Map<Copy, FirstReport> firstReports = new HashMap<>();
+  private final Map<Copy, Progress> progressByCopy = new HashMap<>();
   private long startTimeMs = Long.MAX_VALUE;
 
   public static boolean hasEnoughCopies(Roster roster, Map<Integer, ReplicaStatus> copiesByHost) {
@@ -50,7 +49,7 @@ public final class ChangeHistoryWait {
     boolean areAllLate = true;
     for (int host : copyingHosts) {
       long missingMs = Objects.requireNonNull(copiesByHost.get(host)).getMissingChangeMs();
-      areAllLate &= isLate(new Copy(object, host), Math.max(1, missingMs), nowMs);
+      areAllLate &= isLate(new Copy(object, host), missingMs, nowMs);
     }
     boolean hasFinishedHost =
         Stream.of(
@@ -64,12 +63,17 @@ public final class ChangeHistoryWait {
     return areFaulty || hasEnoughCopies(roster, copiesByHost) ? List.of() : copyingHosts;
   }
 
-  /** On schedule, the missing interval shrinks linearly to 0 within the maximum duration. */
+  /**
+   * Any change of {@code missingMs} is progress. A hostile holder can report any rate, so a minimum
+   * rate would exclude only correct holders that are busy.
+   */
   private boolean isLate(Copy copy, long missingMs, long nowMs) {
-    FirstReport first = firstReports.computeIfAbsent(copy, _ -> new FirstReport(nowMs, missingMs));
-    double dueFraction = (double) (nowMs - first.timeMs - GRACE_PERIOD_MS) / MAX_COPY_DURATION_MS;
-    return nowMs - startTimeMs > MAX_COPY_DURATION_MS
-        || (dueFraction > 0 && missingMs > first.missingMs * (1 - dueFraction));
+    Progress last =
+        progressByCopy.merge(
+            copy,
+            new Progress(nowMs, missingMs),
+            (previous, next) -> previous.missingMs == missingMs ? previous : next);
+    return nowMs - startTimeMs > MAX_COPY_DURATION_MS || nowMs - last.timeMs > PROGRESS_TIMEOUT_MS;
   }
 
   private static List<Integer> listHosts(
