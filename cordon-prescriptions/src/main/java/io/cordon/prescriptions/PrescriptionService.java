@@ -36,7 +36,7 @@ public final class PrescriptionService implements Service {
   public static final int UNDO_REVISION = 2;
 
   /** A repeated cancel is a change, so that an undo of an earlier one can respect it. */
-  static final int REPEATED_CANCEL_REVISION = 3;
+  public static final int REPEATED_CANCEL_REVISION = 3;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";

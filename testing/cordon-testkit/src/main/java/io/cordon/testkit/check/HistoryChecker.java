@@ -47,6 +47,7 @@ public final class HistoryChecker {
   private final long clockErrorNs;
   private final long searchBudget;
   private final long retentionMs;
+  private final ServiceRevisions revisions;
   private final Map<String, Integer> domainsByHost = new HashMap<>();
   private final int[] minReplicaCounts;
   private @Nullable Population preload;
@@ -63,14 +64,19 @@ public final class HistoryChecker {
             .map(Long::parseLong)
             .findFirst()
             .orElse(DEFAULT_RETENTION_MS);
+    revisions = new ServiceRevisions(genesis.getService().getRevision());
     minReplicaCounts =
         genesis.getObjectsList().stream().mapToInt(ObjectSpec::getReplicaCount).toArray();
     addHosts(genesis.getMembership());
   }
 
-  /** Also accepts the hosts and group sizes that the certified {@code records} introduce. */
+  /**
+   * Also accepts the hosts, group sizes and service revisions that the certified {@code records}
+   * introduce.
+   */
   public void addManagementRecords(List<ManagementRecord> records) {
     for (ManagementRecord record : records) {
+      revisions.addRecord(record);
       if (record.hasMembershipChange()) {
         addHosts(record.getMembershipChange().getMembership());
       } else if (record.hasViewChange()) {
@@ -136,9 +142,14 @@ public final class HistoryChecker {
     if (execution.object() != object) {
       return "was executed by object " + execution.object();
     }
-    if (genesis.getService().getRevision() >= PrescriptionService.UNDO_REVISION
+    if (revisions.getMinRevision(execution.logTimeMs()) >= PrescriptionService.UNDO_REVISION
         && execution.result().lacksUndoFields()) {
       return "returned " + execution.result() + " without fill_released or next_fill_at_ms";
+    }
+    int maxRevision = revisions.getMaxRevision(execution.logTimeMs());
+    if (maxRevision < PrescriptionService.REPEATED_CANCEL_REVISION
+        && execution.result().alreadyCancelled()) {
+      return "returned " + execution.result() + " under service revision " + maxRevision;
     }
     Set<Integer> domains = new HashSet<>();
     for (String signer : execution.signers()) {
@@ -204,7 +215,9 @@ public final class HistoryChecker {
         histories
             .computeIfAbsent(
                 entry.request().prescriptionId(),
-                id -> new PrescriptionHistory(getInitialState(id), earliestMs, retentionMs))
+                id ->
+                    new PrescriptionHistory(
+                        getInitialState(id), earliestMs, retentionMs, revisions))
             .addCertified(entry, latestExecutionsNs[index]);
       }
     }

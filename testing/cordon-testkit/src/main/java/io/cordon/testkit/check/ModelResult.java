@@ -18,7 +18,8 @@ public record ModelResult(
     String field,
     @Nullable Prescription prescription,
     @Nullable Boolean fillReleased,
-    long nextFillAtMs) {
+    long nextFillAtMs,
+    boolean alreadyCancelled) {
   static final long ABSENT = -1;
 
   /** The fields of FOUND. */
@@ -31,7 +32,7 @@ public record ModelResult(
       long fillsRemaining,
       String field,
       @Nullable Prescription prescription) {
-    this(status, fillNumber, fillsRemaining, field, prescription, null, ABSENT);
+    this(status, fillNumber, fillsRemaining, field, prescription, null, ABSENT, false);
   }
 
   static ModelResult parseResult(JsonLine line) {
@@ -50,7 +51,8 @@ public record ModelResult(
                 fields.path("cancelled").asBoolean())
             : null,
         fields.has("fill_released") ? fields.path("fill_released").asBoolean() : null,
-        fields.path("next_fill_at_ms").asLong(ABSENT));
+        fields.path("next_fill_at_ms").asLong(ABSENT),
+        fields.path("already_cancelled").asBoolean());
   }
 
   /** Returns whether only a service revision before 2 gives this result. */
@@ -70,6 +72,7 @@ public record ModelResult(
         + (fillsRemaining == ABSENT ? "" : " fills_remaining=" + fillsRemaining)
         + (fillReleased == null ? "" : " fill_released=" + fillReleased)
         + (nextFillAtMs == ABSENT ? "" : " next_fill_at_ms=" + nextFillAtMs)
+        + (alreadyCancelled ? " already_cancelled=true" : "")
         + (field.isEmpty() ? "" : " field=" + field)
         + (prescription == null ? "" : " " + prescription);
   }

@@ -100,11 +100,10 @@ final class PrescriptionChecker {
   private String describeFailure() {
     Step step = history.certified.get(furthest.position());
     TimeRange time = new TimeRange(step.getLogTimeMs(), step.getLogTimeMs());
+    PrescriptionModel model = history.createModel();
     String expected =
-        history.createModel().listTransitions(furthest.state(), step, time).stream()
-            .map(
-                transition ->
-                    PrescriptionModel.predictResult(furthest.state(), transition, step).toString())
+        model.listTransitions(furthest.state(), step, time).stream()
+            .map(transition -> model.predictResult(furthest.state(), transition, step).toString())
             .collect(Collectors.joining(" or "));
     return "%s returned %s, but a sequential replay gives %s%s"
         .formatted(

@@ -55,10 +55,16 @@ final class PrescriptionHistory {
   private final List<Long> latestExecutionsNs = new ArrayList<>();
   private final long earliestLogTimeMs;
   private final long retentionMs;
+  private final ServiceRevisions revisions;
   private boolean mayBeReinstated;
   private long earliestDeletionMs = Long.MAX_VALUE;
 
-  PrescriptionHistory(ModelState initialState, long earliestLogTimeMs, long retentionMs) {
+  PrescriptionHistory(
+      ModelState initialState,
+      long earliestLogTimeMs,
+      long retentionMs,
+      ServiceRevisions revisions) {
+    this.revisions = revisions;
     this.initialState = initialState;
     this.earliestLogTimeMs = earliestLogTimeMs;
     this.retentionMs = retentionMs;
@@ -123,7 +129,7 @@ final class PrescriptionHistory {
   }
 
   PrescriptionModel createModel() {
-    return new PrescriptionModel(retentionMs, 2 * unknown.size());
+    return new PrescriptionModel(retentionMs, 2 * unknown.size(), revisions);
   }
 
   Claim getClaim(int claim) {

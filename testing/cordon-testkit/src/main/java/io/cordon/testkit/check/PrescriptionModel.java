@@ -4,6 +4,7 @@ import static io.cordon.testkit.check.ModelState.CLAIM_ABSENT;
 import static io.cordon.testkit.check.ModelState.CLAIM_REVERSED;
 import static io.cordon.testkit.check.ModelState.NO_CLAIM;
 
+import io.cordon.prescriptions.PrescriptionService;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,12 +28,14 @@ final class PrescriptionModel {
 
   private final long retentionMs;
   private final int claimCountError;
+  private final ServiceRevisions revisions;
 
   /**
    * {@code claimCountError} bounds the claims that unknown requests may have stored. Within that
    * distance of the claim limit both answers are allowed, so the search need not guess the count.
    */
-  PrescriptionModel(long retentionMs, int claimCountError) {
+  PrescriptionModel(long retentionMs, int claimCountError, ServiceRevisions revisions) {
+    this.revisions = revisions;
     this.retentionMs = retentionMs;
     this.claimCountError = claimCountError;
   }
@@ -75,7 +78,7 @@ final class PrescriptionModel {
   }
 
   /** Returns the result of {@code transition} that is closest to the certified one. */
-  static ModelResult predictResult(ModelState previous, Transition transition, Step step) {
+  ModelResult predictResult(ModelState previous, Transition transition, Step step) {
     ModelState state = transition.state();
     String status = transition.status();
     if (status.equals("APPROVED")) {
@@ -90,14 +93,25 @@ final class PrescriptionModel {
           "",
           null,
           fillReleased,
-          ModelResult.ABSENT);
+          ModelResult.ABSENT,
+          false);
     } else if (status.equals("REFILL_TOO_SOON")
         && step.getResult().nextFillAtMs() != ModelResult.ABSENT) {
       long nextFillAtMs =
           Math.clamp(
               step.getResult().nextFillAtMs(), state.nextFill.minMs(), state.nextFill.maxMs());
       return new ModelResult(
-          status, ModelResult.ABSENT, ModelResult.ABSENT, "", null, null, nextFillAtMs);
+          status, ModelResult.ABSENT, ModelResult.ABSENT, "", null, null, nextFillAtMs, false);
+    } else if (status.equals("CANCELLED") && reportsRepeatedCancel(step)) {
+      return new ModelResult(
+          status,
+          ModelResult.ABSENT,
+          ModelResult.ABSENT,
+          "",
+          null,
+          null,
+          ModelResult.ABSENT,
+          previous.cancelled);
     } else if (!status.equals("FOUND") || step.getRequest().type() == ModelRequest.Type.HISTORY) {
       return new ModelResult(status, ModelResult.ABSENT, ModelResult.ABSENT, "", null);
     }
@@ -113,6 +127,13 @@ final class PrescriptionModel {
         "",
         new ModelResult.Prescription(
             step.getRequest().prescriptionId(), state.getTerms(), expiresAtMs, state.cancelled));
+  }
+
+  private boolean reportsRepeatedCancel(Step step) {
+    return step.getRequest().type() == ModelRequest.Type.CANCEL
+        && (step.getResult().alreadyCancelled()
+            || revisions.getMinRevision(step.getLogTimeMs())
+                >= PrescriptionService.REPEATED_CANCEL_REVISION);
   }
 
   private static Transition applyToAbsent(ModelRequest request, TimeRange time) {

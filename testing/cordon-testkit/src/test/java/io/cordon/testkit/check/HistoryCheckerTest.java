@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HistoryCheckerTest {
   private static final String GET = "'op':'get'";
+  private static final String CANCEL = "'op':'cancel'";
 
   @TempDir Path directory;
   private final RecordedHistory history = new RecordedHistory();
@@ -228,6 +229,49 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsAWrongOrMissingAlreadyCancelled() throws IOException {
+    history.genesis.getServiceBuilder().setRevision(PrescriptionService.REVISION);
+    history.addCertified(formatRegister(2, 0));
+    ObjectNode first = history.addCertified(CANCEL).withObject("result");
+    ObjectNode repeat = history.addCertified(CANCEL).withObject("result");
+    assertPasses();
+    repeat.remove("already_cancelled");
+    assertViolation("line 3", "gives CANCELLED already_cancelled=true");
+    first.put("already_cancelled", true);
+    assertViolation("line 2", "returned CANCELLED already_cancelled=true");
+  }
+
+  @Test
+  void anUnknownCancellationExplainsAlreadyCancelled() throws IOException {
+    history.addCertified(formatRegister(2, 0));
+    ObjectNode unknown = history.addFailed(CANCEL, "unknown");
+    history.executeRequest(RecordedHistory.parseRequest(CANCEL));
+    history.addCertified(CANCEL);
+    assertPasses();
+    history.lines.remove(unknown);
+    assertViolation("returned CANCELLED already_cancelled=true");
+  }
+
+  @Test
+  void alreadyCancelledFollowsTheAuditedRevision() throws IOException {
+    history.revision = PrescriptionService.UNDO_REVISION;
+    history.genesis.getServiceBuilder().setRevision(history.revision);
+    history.addCertified(formatRegister(2, 0));
+    history.addCertified(CANCEL);
+    ObjectNode before = history.addCertified(CANCEL);
+    history.revision = PrescriptionService.REVISION;
+    ObjectNode after = history.addCertified(CANCEL);
+    addServiceChange(/* logTimeMs= */ 0, "the change has expired");
+    addServiceChange(before.path("log_time_ms").asLong() + 1, "");
+    assertPasses();
+    after.withObject("result").remove("already_cancelled");
+    assertViolation("line 4", "gives CANCELLED already_cancelled=true");
+    after.withObject("result").put("already_cancelled", true);
+    before.withObject("result").put("already_cancelled", true);
+    assertViolation("line 3", "under service revision 2");
+  }
+
+  @Test
   void rejectsAWrongTimeOfTheNextFill() throws IOException {
     history.addCertified(formatRegister(2, 500));
     history.addCertified(formatClaim("a"));
@@ -262,6 +306,19 @@ class HistoryCheckerTest {
     assertViolation("gives CANCELLED");
     history.lines.add(unknown);
     assertPasses();
+  }
+
+  private void addServiceChange(long logTimeMs, String error) {
+    ManagementRecord.Builder record = ManagementRecord.newBuilder().setLogTimeMs(logTimeMs);
+    record
+        .getOperatorChangeBuilder()
+        .setError(error)
+        .getChangeBuilder()
+        .getChangeBuilder()
+        .addActionsBuilder()
+        .getSetServiceBuilder()
+        .setRevision(history.revision);
+    history.managementRecords.add(record.build());
   }
 
   private void addUnknownClaims(int count) {

@@ -169,6 +169,7 @@ class UnknownOutcomeTest {
   private void assertProven(RecordedHistory history, List<Delayed> requests, int seed)
       throws IOException {
     history.revision = revision;
+    history.genesis.getServiceBuilder().setRevision(revision);
     requests.sort(Comparator.comparingLong(Delayed::executeMs));
     for (Delayed delayed : requests) {
       ModelRequest.Type type =
