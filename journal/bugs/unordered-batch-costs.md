@@ -18,3 +18,4 @@ about 1,000 requests a second from all domains. The burst equals that limit, so 
 An endorser need not learn the order, so its authentic batches are limited only by its 8 MiB for each domain in 10 s.
 
 **Tests.** `UnorderedBatchFloodTest`: all fail without the fix, except `aDomainInDebtStillGetsItsRequestsOrdered`. A member stored 77,000 to 79,000 requests in 4 s, where the limit is 8,192.
+With the fix, the tester's script took 0.03 of the target's core, and was charged 0.04 (1 run).
