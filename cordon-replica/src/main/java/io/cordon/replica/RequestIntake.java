@@ -197,6 +197,7 @@ final class RequestIntake {
       rate.refusedUntilMs = context.getNowMs() + BACKOFF_MS;
       return RATE_LIMITED;
     }
+    call.charged = true;
     chargedSignatures.put(signature, context.getNowMs());
     copyCounts.put(copy, new CopyCount(copyCount + 1, context.getNowMs()));
     return null;
@@ -284,7 +285,7 @@ final class RequestIntake {
         call.authenticConfigDigest = clients.getConfigDigest();
         admitCall(call, client, resultExpiryMs);
       }
-      admission.recordVerified();
+      admission.recordVerified(call);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.cordon.replica.ordering;
 
-import io.cordon.protocol.RecentSources;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.host.ReplicaContext;
@@ -43,7 +42,7 @@ public final class AdmissionQueue {
   private final ReplicaContext context;
   private final LongSupplier localDelayMs;
   private final CreditWindow window;
-  private final RecentSources sources = new RecentSources();
+  private final DominantSenders senders = new DominantSenders();
   private final WaitingCalls ordinaryCalls;
   private final WaitingCalls dominantCalls;
   private int unverifiedCount;
@@ -66,7 +65,7 @@ public final class AdmissionQueue {
       sendRefusal(call, OVERLOADED);
       return;
     }
-    WaitingCalls queue = sources.recordRequest(source) ? dominantCalls : ordinaryCalls;
+    WaitingCalls queue = senders.recordArrival(source, call) ? dominantCalls : ordinaryCalls;
 
     queue.addCall(source, call, onAdmitted);
     admitCalls();
@@ -74,7 +73,8 @@ public final class AdmissionQueue {
   }
 
   /** Ends the signature check of an admitted call, whatever its result. */
-  public void recordVerified() {
+  public void recordVerified(ClientCall call) {
+    senders.recordVerified(call);
     unverifiedCount--;
     admitCalls();
   }

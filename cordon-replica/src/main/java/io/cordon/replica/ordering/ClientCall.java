@@ -46,6 +46,9 @@ public final class ClientCall {
   /** The proposer's latest estimate of whether the request will execute. */
   RequestState requestState = RequestState.NEW;
 
+  /** The call has counted toward its client's rate limit, which happens once for a request. */
+  public boolean charged;
+
   /** The request has left this host in a batch, so it may execute and cannot be refused. */
   boolean forwarded;
 
