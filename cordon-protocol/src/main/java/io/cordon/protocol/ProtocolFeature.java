@@ -98,6 +98,14 @@ public enum ProtocolFeature {
   LATER_RECOVERY_VIEWS(5),
   /** The global state lists long downtimes, which do not age the change history. */
   LISTED_DOWNTIMES(5),
+  /** The cluster state lists the changes of the service, with their retentions. */
+  SERVICE_HISTORY(5),
+  /** The certified state lists the proven domains behind an exclusion alarm. */
+  PENDING_EXCLUSIONS(5),
+  /** A recovery delays only the moves of its own object. */
+  LOCAL_RECOVERIES(5),
+  /** Further learners need the complaints of more than n - q members. */
+  CORROBORATED_PROOFS(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */

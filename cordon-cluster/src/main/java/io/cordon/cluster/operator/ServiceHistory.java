@@ -18,7 +18,7 @@ final class ServiceHistory {
   /** Call this after the configuration that follows {@code previous} has been added. */
   static void recordChange(ClusterState state, ExecutionConfig previous) {
     ExecutionConfig current = state.configs.getCurrent();
-    if (!state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS)
+    if (!state.isEnabled(ProtocolFeature.SERVICE_HISTORY)
         || (current.getService().equals(previous.getService())
             && current.getMinHorizonMs() == previous.getMinHorizonMs())) {
       return;

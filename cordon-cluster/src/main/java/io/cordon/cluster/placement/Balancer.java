@@ -60,7 +60,7 @@ final class Balancer {
    * its host or its transfer slot. One hostile domain can keep some object recovering at all times.
    */
   private boolean hasLocalRecoveries() {
-    return state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS);
+    return state.isEnabled(ProtocolFeature.LOCAL_RECOVERIES);
   }
 
   private static boolean isRecovering(GroupState group) {

@@ -288,7 +288,7 @@ public final class ClusterState {
   /** The accusations of an earlier epoch remain until the next sweep, and no longer count. */
   private List<PendingExclusion> listPendingExclusions() {
     List<PendingExclusion> pending = new ArrayList<>();
-    if (operators.getExclusionAlarm() && isEnabled(ProtocolFeature.CERTIFIED_TARGETS)) {
+    if (operators.getExclusionAlarm() && isEnabled(ProtocolFeature.PENDING_EXCLUSIONS)) {
       for (int domain : roster.getActiveDomains()) {
         List<Corroborator> corroborators =
             domains.get(domain).getAccusationsList().stream()

@@ -66,7 +66,7 @@ public final class Complaints {
    * correct members of a group that is not captured are that many.
    */
   private boolean recordProofComplaint(GroupState group, MemberState member) {
-    if (!state.isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)) {
+    if (!state.isEnabled(ProtocolFeature.CORROBORATED_PROOFS)) {
       return true;
     }
     long nowMs = state.getActiveMs();

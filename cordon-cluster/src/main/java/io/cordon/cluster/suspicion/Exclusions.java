@@ -123,7 +123,7 @@ public final class Exclusions {
           .subList(0, threshold)
           .forEach(accusation -> exclusion.addCorroborators(accusation.getCorroborator()));
     }
-    boolean listsPending = alarm && state.isEnabled(ProtocolFeature.CERTIFIED_TARGETS);
+    boolean listsPending = alarm && state.isEnabled(ProtocolFeature.PENDING_EXCLUSIONS);
     if (alarm != state.operators.getExclusionAlarm()
         || (listsPending && state.changes.accusationsChanged)) {
       state.operators.setExclusionAlarm(alarm);
