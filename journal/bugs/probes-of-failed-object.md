@@ -20,3 +20,5 @@
 **Test.** `FailedObjectProbeTest`, for a service that fails, one that does not return and one that diverges. All three failed without the stop reasons. The finder's script passes for a stack overflow. Its diverging variant relied on a random IV, which no longer differs between hosts, so only the simulator covers divergence.
 
 **Cost.** None without probes. A member's reason causes one message to each copy, at most once a second for each object and witness, and twice a second for each domain of such members.
+
+**Wrong guess.** Probes displaced no member of a group of five without learners in 40 s, nor in 20 s with two correct learners. The test therefore has three members and two hostile learners.

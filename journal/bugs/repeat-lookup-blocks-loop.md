@@ -12,3 +12,5 @@
 
 **Still open.** A voter with less than half of its reserve looks up a batch's requests on the event loop, and so does the answer to a probe.
 `aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` is the expected failure. A job of `batchQueue` before `Voter.acceptProposal` was not tried.
+
+**Wrong guess.** Admission read no page until the copy had written a snapshot and restarted.
