@@ -94,3 +94,12 @@ With a fixed set of domains, of which at most f are ever compromised, exclusions
 - **Claim 2** holds only for anchors that never expire. If they expired after a period, and a rise of f took effect only after that period, the party of run B would refuse. That is costly, but possible.
 
 Claims 3 and 4 agree with the code.
+
+## Review of "Expiring anchors"
+
+By a model that wrote neither the code nor the proof, from reading. **Accepted for restored machines, and for growth after which f reaches an earlier epoch's quorum,** as from 4 domains to 13.
+**For a small rise of f, a fix is left to try.** The verifier's argument assumes today's rule that f + 1 domains end an epoch. The expected failure forks an epoch of six domains with two keys, and f later rises only from 1 to 2.
+
+If a quorum Q of the epoch had to attest its last statement, that record would be invalid, and a genuine one would differ from it. A fork of 39 or 40 domains would then need a cluster of about twice the size.
+That needs no clock and no operator, because the log already needs Q domains. The genesis file would have to state the rule, since released records have f + 1 attestations.
+Each epoch would take Q signatures, and its validators would have to stay until they have signed. It stops forged epochs and exclusions. A receipt within the outdated epoch still needs only f + 2 keys.

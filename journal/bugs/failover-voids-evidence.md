@@ -58,3 +58,9 @@ A contradicting header from before the restart is relayed and verified as before
 
 `LieBeforeRestartTest` fails without the fix. It also checks that a header under another member's replica id displaces nobody.
 The expected failure stays, because the liar's domain is not excluded. Without a spare domain the member stays too. After a real rollback, each correct member that signed in the lost history can be displaced once, and its host then loses its learners to purgatory.
+
+## Second review
+
+By another model, from reading. **Accepted, as a choice between two promises.** Runs 1 and 2 have the same log, so no rule excludes the liar and spares every rolled-back domain.
+Run 2 needs the old disks of f + 1 domains. Without that fault the exemption could be deleted, but a mistaken restore would then exclude correct domains, which is worse than a liar that only loses its member.
+The one fix for both is the rejected certificate of the order in each header.

@@ -28,3 +28,6 @@ The last newline of a write is sent only when the pipe is empty. A sequential re
 **Tests.** `PipeSinkTest`. In `ConsumerFaultIT`, `linesThatAPipesReaderHadNotProcessedAreRepeated`, `sigtermRepeatsNoLineForASlowReader`, `aRunningFeedPassesOnlyTheLinesOfAnUnbufferedReader`, `theManualsPipelineRepeatsTheLinesOfAFailedFirstRun`, `aLinkedCursorAdvancesItsTarget` and `anIntervalThatHasNotEndedIsAnError` failed without the fixes. The finders' four scripts pass.
 
 **Cost.** With a pipe, a crash repeats the whole run instead of 5 s, or with `--unbuffered-reader` up to 1 MiB or 10 minutes, and an exit takes 250 ms longer. A caller that waits for the exit before it reads the pipe now waits for ever, as it did with over 64 KiB.
+
+**Review,** by another model, from reading. **Accepted that no writer can see the reader's failure.** The loss is still avoidable, by the second option above. A milder form is left to try: with a pipe, write the new cursor
+to a second file, and let the caller's rename commit it, as in the manual's recipe. A program of 0.4.0 that never renames would then repeat lines in every run, and lose none. So what remains is a choice for compatibility.

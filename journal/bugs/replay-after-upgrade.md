@@ -66,3 +66,14 @@ A replay can still differ in these cases, in which a restart of the earlier rele
 |---|---|
 | `StepLimitObserverTest` | Now `LegacyHeightTest`. A legacy height takes the place of a request near the limit, with the same assertions. |
 | `aLieAtTheStepLimitIsEvidenceUnlessAnEarlierReleaseCanHaveSignedIt` | Under containment version 1, a lie at the limit is now evidence. The rejected case is a legacy height. The class's other entries record changes, as those of protocol version 4 do. |
+
+## Review of the cached results
+
+By another model, from reading. **Accepted that no search finds such a result, but not that nothing recorded it.** Two fixes are left to try:
+
+- Under protocol version 4, a host's change history has the result of each write. A replay that contradicts the signed header can take the results from its block, and accept them if they give that header.
+  A block has only a digest of the writes, and no reads, so this covers a cached value that a write returns and does not store.
+- The change history also has the writes from before the snapshot. Executing the latest of them on a scratch state fills the cache as they did, before the second attempt. The signed header still decides, so a wrong guess is harmless.
+  It misses a cache that reads or other objects filled.
+
+Neither covers every jar. For the rest, the upgrade's backup has the state, and its restore is the only remedy.

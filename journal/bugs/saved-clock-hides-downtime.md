@@ -71,3 +71,9 @@ The cost is that such a host needs an operator if it boots while NTP is unreacha
 **What remains** is a host outside the unit that has never seen a synchronized clock with this data directory, or cannot ask the kernel. The simulator's hosts are of that kind, so its test stays an expected failure.
 Take run A, in which all such hosts restart after 10 s, and run B, in which they restart after 10 minutes and 10 s with clocks that lost 10 minutes. Disks, wall clocks, monotonic clocks and the kernel's status are equal,
 and so are the clients' messages if the clients of A have fast clocks, which they may. The hosts must serve in A, so they serve in B.
+
+## Review of "Other supervisors"
+
+By another model, from reading. **Accepted:** a host without any source of time cannot tell the runs apart, and no stated fault stops a clock.
+Only a refusal after every boot without NTP would be right in both, which is the rejected "always wait". Two more hosts do not wait. One has an emptied or restored data directory, which has lost `clock-synchronized`.
+The other is a suspended machine whose clock stood still: it keeps its boot id, and its manager does not start again.
