@@ -133,3 +133,34 @@ A model that wrote none of these changes read every test, fixture and checker th
 | `AvailabilityUnderAttackTest`, `BlockingMembersTest`, `CorrectHostSanctionTest`, `AttackScript`, `StagedAttack` | Stricter: each old case remains, and those that changed also run with the default learners |
 | `GoldenReplayTest`, `VersionActivationTest`, `PreviousProtocolTest`, `ServiceIsolationTest`, `InvariantMonitor`, `BoundsChecker`, `SimulatedStateDisk` | Stricter: further versions, cases, checks or faults |
 | `OperationsIT`, `ServiceProcessProbe`, `LaggingLearnerRemovalTest`, `RollbackTest`, `WireFormatTest` and all others | As strict: the same assertions, with new version numbers, signatures or set-up methods |
+
+## From 51d44e37 to fe95a3f9
+
+A model that wrote none of these changes read every test, fixture, checker, scenario and vector that lost lines, and the new tests. It ran two mutations. Nobody has reviewed its own edits, which only add cases and assertions.
+
+| weaker | state |
+|---|---|
+| `LaggingLearnerRemovalTest` waits 25 s for a change, not 5 s | A refusal now takes 20 s, but no fault met a pending removal any more, and no test applied one. Each test now also continues after 5 s. A new one loses the disks after an applied removal. All pass. |
+| Two tests of `RemovalBudgetTest` run only under protocol version 4 | The budget still holds in version 5, so both cases run there again. After a rise of f, another check gives the refusal. |
+| `ChangeDriver.applyChange` waits 20 s for any change | It now waits only for a removal |
+| `ArchiveConfigurationIT` lost its archive of 0.4.0 | The remaining assertion passed with the blocks' horizon ignored. `aDeletionThatOnlyTheBlocksShowIsKept` fails then. It uses an outdated state proof, not a real archive of 0.4.0. |
+| `StoredResultLimitTest.admissionNearTheStateCapacityReadsNoPage` | The fix moved the lookup out of the one method that the test watched. It now watches all of admission, requires that the lookup reads a page, and fails with the lookup on the event loop. |
+| `SlowDiskAlertTest` has samples every 15 s, not every minute | That hid a bug: with unaligned samples a minute apart, the alert never fired. The rule is fixed, and the test has 5, 60 and 61 s. |
+| Two tests of `HealthSummaryTest` only assert that a text is absent | They now have controls |
+
+| change | verdict |
+|---|---|
+| `RemovalBudgetTest`'s former expected failure has an expiry | Justified: `change prepare` always sets one. It now also asserts that the removal had to wait. |
+| `ReceiptHeightsTest`: the restarted endorser has a record | Justified: the old input equals that of a run without a receipt. `CapturedRecoveryTest` shows that hosts keep the record. No test shows what [stays open](bugs/recovery-of-captured-groups.md). |
+| `ReadmissionReceiptTest` adds endorsements | Justified: clients now require them, and `ReceiptAfterExclusionsTest` counts five domains. The old input is a receipt of an earlier release, which is still rejected. |
+| `RollbackTest` | Stricter: the standbys must halt too. The late host still has to halt at both starts. |
+| `LogTimeEstimatorTest` has a lifetime of 2,000 ms | Stricter: that is the premise that its comment named, and it has a lower bound. The other tests compute no deadline. |
+| `PreviousRetentionTest`, `RestoreInputsTest` | The product refuses more: `--force` no longer suffices, and an old export needs `--new-operators`. Both refusals are asserted. |
+| `HealthSummaryTest` and `StatusPageIT` set `copy_count` | As strict: otherwise missing copies would make every banner a notice, and the tests of other notices could not fail |
+| `WhollyHostileGroupTest.writesReadBackAfterEveryLearnerResigns` | Justified: a learner may be forgotten once a later checkpoint has settled. That rule is checked in each round, with the same faults and read-back. |
+| `BalancerTest`'s cancellation of all moves runs under version 4 | Justified: it asserted the bug. Its limits are unchanged, and two tests cover the new rule. |
+| `LargestMessageTest` takes the least of four collections | As strict: the same limit, on live bytes only |
+| `ServiceHostIndependenceTest` expects eight more frames | As strict: they are constants, and compared exactly |
+| `ClusterQueriesTest` lists the pending exclusion | Justified: the old state had the alarm without its cause |
+| The test kit's `HistoryChecker` and model | Stricter: they check `already_cancelled`, which closes a row of the previous section |
+| `BoundsChecker`, the vectors, `scenarios/reference`, the removed `@ExpectedFailure`s and all others | As strict or stricter: new tables, versions, samples or signatures |

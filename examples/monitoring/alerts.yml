@@ -76,9 +76,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The event loop of {{ $labels.instance }} is late 20% of the time."}
+      # At a scrape interval of 1m, only the longer window has two samples.
       - alert: CordonStorageSlow
         expr: >-
           rate(cordon_storage_log_sync_seconds_total[1m]) / rate(cordon_storage_log_syncs_total[1m]) > 0.25
+          or rate(cordon_storage_log_sync_seconds_total[2m]) / rate(cordon_storage_log_syncs_total[2m]) > 0.25
           or cordon_storage_log_unsynced_bytes > 16 * 1024 * 1024
         for: 1m
         labels: {severity: warning}

@@ -8,7 +8,7 @@
 
 **Fix for restarts.** An endorser stores the last height that it has executed, beside that height's batch. The sync before its signature covers both, so the record costs one write of 8 bytes a height and no sync. The command also reads the signing records that learners already kept, and had ignored them. It keeps every height that one of those records names.
 
-**Still open.** The option discards a write whose correct signers are all unreachable, as shown above. Endorsers have no fence either, so a captured group can get a receipt while operators sign. A fence would have to be set on every host, and most do not follow the object, so they do not know the checkpoint that ends it. It was not built. Endorsements from before the upgrade have no record. A host that has become a complete learner since reports its copy's results in place of its endorser record (`ReplicaHost.prepareRecovery`).
+**Still open.** The option discards a write whose correct signers are all unreachable, as shown above. Endorsers have no fence either, so a captured group can get a receipt while operators sign. A fence would have to be set on every host, and most do not follow the object, so they do not know the checkpoint that ends it. It was not built. Endorsements from before the upgrade have no record.
 
 **Tests.** `CapturedRecoveryTest` restarts the correct hosts with a service that fails in the replay. It failed without the records, both with endorsers and with learners. `ReceiptHeightsTest.aRecoveryOfACapturedGroupKeepsAHeightWhoseEndorsersHaveRestarted` was an expected failure, and its endorser now has the record.
 
@@ -16,4 +16,3 @@
 
 - Set the fence through the log, with a first change that freezes the object. Every host follows the global state, so it need not know the checkpoint. It signs nothing more for the object, and says in its answer that it has applied the freeze. That closes the receipt while operators sign.
 - With that fence, refuse unless all hosts of all domains but one have answered with their records. One of a receipt's two correct signers is then among them, so this needs no assumption about a capture. Hostile domains could block it, and only then would operators need the option.
-- `ReplicaHost.prepareRecovery` can merge the endorser's record with the learner's results. Replacing it is an ordinary bug.

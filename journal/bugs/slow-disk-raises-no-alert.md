@@ -4,7 +4,7 @@
 
 **Cause.** The rule needed a backlog of 16 MiB, which a host without replicas never has.
 
-**Fix.** The write-ahead log exports the time of its syncs, and the rule also fires at a mean of 250 ms.
+**Fix.** The write-ahead log exports the time of its syncs, and the rule also fires at a mean of 250 ms. A reviewing model found that a window of one minute is empty at Prometheus's default scrape interval, so the rule has one of two minutes as well.
 
 **Test.** `SlowDiskAlertTest.aSlowDiskWithoutReplicasRaisesTheAlert` was an expected failure, and now has the new series. `aFastDiskRaisesNoAlert` is its control.
 

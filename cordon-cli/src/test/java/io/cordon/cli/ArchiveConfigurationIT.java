@@ -92,6 +92,25 @@ class ArchiveConfigurationIT {
     assertThat(countRestoredEntries("written", writeTime)).isOne();
   }
 
+  /** The cluster state in an archive of release 0.4.0 lists no change of the service either. */
+  @Test
+  void aDeletionThatOnlyTheBlocksShowIsKept() throws IOException {
+    for (int index = 0; index < 9; index++) {
+      registerPrescription("clients/client-0000.key", "RX-" + index, 1);
+    }
+    runCommand(0, "backup GENESIS --output @backup");
+    runCommand(0, "archive GENESIS --output @archive");
+    ArchiveManifest earlier = readManifest();
+    setRetention(0);
+    setRetention(31_536_000_000L);
+    registerPrescription("clients/client-0000.key", "RX-kept", 86_400_000);
+    Instant writeTime = fetchLogTime();
+    runCommand(0, "archive GENESIS --output @archive");
+    writeManifest(readManifest().toBuilder().setStateProof(earlier.getStateProof()).build());
+
+    assertThat(countRestoredEntries("written", writeTime)).isOne();
+  }
+
   @Test
   void aRestoreBetweenTwoChangesThatNoArchiveSawHasTheFirst() throws IOException {
     registerPrescription("clients/client-0000.key", "RX", 1);

@@ -24,12 +24,14 @@ record ChangeDriver(LogDriver driver) {
     int hostCount = driver.clusterState.getRoster().getHostCount();
     SignedOperatorChange signed = signChange(List.of(0, 1), change);
     submitChange(signed);
-    // A removal of hosts can be delayed.
+    boolean mayBeDelayed =
+        change.getActionsList().stream()
+            .anyMatch(action -> action.hasRemoveHost() || action.hasRemoveDomain());
     driver.runUntil(
         () ->
             driver.clusterState.getGlobalState().getOperatorSequence()
                 > signed.getChange().getSequence(),
-        20_000);
+        mayBeDelayed ? 20_000 : 0);
     reportHostsFrom(hostCount);
     return driver.records.stream()
         .filter(ManagementRecord::hasOperatorChange)

@@ -14,6 +14,8 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of five in 15 domains of seven hosts: f is 4, and one more domain raises it. */
 class RemovalBudgetTest {
@@ -44,6 +46,20 @@ class RemovalBudgetTest {
   }
 
   @Test
+  void theDelayOfASecondDomainsRemovalEndsInARefusalUnlessALaterCheckpointSettles() {
+    driver.joinFilter = _ -> false;
+    assertThat(applyChange(createRemoval("d01-h05"))).isEmpty();
+    driver.runFor(5_000);
+    assertThat(applyChange(createRemoval("d02-h05")))
+        .startsWith(UNSETTLED + "removes hosts of d01,");
+
+    driver.joinFilter = _ -> true;
+    driver.runFor(5_000);
+    assertThat(applyChange(createRemoval("d01-h06"))).isEmpty();
+    assertThat(applyChange(createRemoval("d02-h05"))).isEmpty();
+  }
+
+  @Test
   void anIdleObjectSettlesACheckpointAfterTheRemovalOfADomainWithoutACopy() {
     OperatorChange.Builder change = OperatorChange.newBuilder();
     change.addActionsBuilder().setRemoveDomain("d%02d".formatted(listEndorserDomains().getFirst()));
@@ -63,14 +79,21 @@ class RemovalBudgetTest {
         .startsWith(UNSETTLED + "removes hosts of d01, d02,");
   }
 
-  @Test
-  void anIncreaseOfFConsumesTheBudget() {
-    startWithoutRemovalDelay();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIncreaseOfFConsumesTheBudget(boolean delaysRemovals) {
+    if (!delaysRemovals) {
+      startWithoutRemovalDelay();
+    }
     driver.joinFilter = _ -> false;
     assertThat(applyChange(addDomain(createRemoval("d01-h05"))))
         .startsWith("the change removes hosts of d01 and raises f,");
     assertThat(applyChange(addDomain(OperatorChange.newBuilder()))).isEmpty();
-    assertThat(applyChange(createRemoval("d01-h05"))).startsWith(UNSETTLED + "raises f,");
+    assertThat(applyChange(createRemoval("d01-h05")))
+        .startsWith(
+            delaysRemovals
+                ? "object 0 would keep complete copies in 5 domains"
+                : UNSETTLED + "raises f,");
   }
 
   @Test
@@ -114,6 +137,8 @@ class RemovalBudgetTest {
     changes.submitChange(second);
     assertThat(driver.records.stream().filter(ManagementRecord::hasOperatorChange))
         .allMatch(record -> record.getOperatorChange().getError().matches("|" + UNSETTLED + ".*"));
+    assertThat(driver.clusterState.getRoster().getMembership().getHostsList())
+        .noneMatch(host -> host.getName().equals("d02-h05") && host.getRemoved());
     driver.joinFilter = _ -> true;
     driver.runFor(10_000);
 

@@ -11,7 +11,8 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,13 +170,16 @@ class StoredResultLimitTest {
   /** The restart empties the page cache. Admission runs on the event loop. */
   @Test
   void admissionNearTheStateCapacityReadsNoPage() {
-    AtomicInteger readCount = countPageReadsNearCapacity("admitsRequest");
+    Set<String> readingMethods = recordPageReadsNearCapacity();
 
     for (int index = 0; index < 10; index++) {
       sendRetainedRequest();
     }
 
-    assertThat(readCount.get()).as("page reads during admission").isZero();
+    assertThat(readingMethods)
+        .as("page reads during admission")
+        .contains("findResultExpiryMs")
+        .doesNotContain("acceptCall", "prepareTask", "admitCall", "admitsRequest");
   }
 
   @Test
@@ -183,18 +187,18 @@ class StoredResultLimitTest {
       reason = "Near the state capacity, a voter looks up a batch's repeats on the event loop",
       messagePattern = "page reads before a vote")
   void aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop() {
-    AtomicInteger readCount = countPageReadsNearCapacity("acceptProposal");
+    Set<String> readingMethods = recordPageReadsNearCapacity();
 
     for (int index = 0; index < 10; index++) {
       harness.waitForReceipt(
           harness.sendRequest(1, harness.testCluster.signRequest(createRetainedRequest().build())));
     }
 
-    assertThat(readCount.get()).as("page reads before a vote").isZero();
+    assertThat(readingMethods).as("page reads before a vote").doesNotContain("acceptProposal");
   }
 
-  /** Counts the reads of host 0 inside {@code methodName}. Its caches are empty. */
-  private AtomicInteger countPageReadsNearCapacity(String methodName) {
+  /** Collects the methods on the stack at each read of host 0. Its caches are empty. */
+  private Set<String> recordPageReadsNearCapacity() {
     for (int round = 0; round < 20; round++) {
       IntStream.range(0, 50)
           .mapToObj(_ -> startRetainedRequest())
@@ -207,17 +211,14 @@ class StoredResultLimitTest {
     harness.cluster.runForMs(2_000);
     harness.waitForReceipt(harness.sendIncrement(0));
     harness.getHost(0).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
-    AtomicInteger readCount = new AtomicInteger();
+    Set<String> methodNames = new TreeSet<>();
     harness
         .getHost(0)
         .getStateDisk()
-        .setReadListener(() -> readCount.addAndGet(isInMethod(methodName) ? 1 : 0));
-    return readCount;
-  }
-
-  private static boolean isInMethod(String methodName) {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(methodName)));
+        .setReadListener(
+            () ->
+                StackWalker.getInstance().forEach(frame -> methodNames.add(frame.getMethodName())));
+    return methodNames;
   }
 
   private int countAdmittedRequests(int client) {

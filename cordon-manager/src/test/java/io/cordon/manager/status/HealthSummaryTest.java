@@ -38,6 +38,7 @@ class HealthSummaryTest {
   @Test
   void noObjectIsGreenWhileTheLogIsStalled() {
     hostsPerDomain = 2;
+    assertThat(renderPage(List.of(), 0)).contains("cell healthy");
     assertThat(renderPage(List.of(4, 5, 6), 0)).doesNotContain("cell healthy");
   }
 
@@ -79,6 +80,7 @@ class HealthSummaryTest {
 
   @Test
   void hostsOfMissingDomainsAreNotShownAsActive() {
+    assertThat(renderPage(List.of(), 0)).contains("d06-h00: active");
     assertThat(renderPage(List.of(4, 5, 6), 0)).doesNotContain("d06-h00: active");
   }
 
