@@ -65,6 +65,7 @@ final class RestoreObjectsCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--object is required, because a restore discards later writes");
     }
+    ChangeFiles.checkAbsent(changeFile);
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
       VerifiedState state = client.fetchStatus(TIMEOUT_MS);

@@ -48,6 +48,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
     if (objectOptions.objects.isEmpty()) {
       throw new IllegalArgumentException("--object is required; cordon status names the objects");
     }
+    ChangeFiles.checkAbsent(changeFile);
     try (CordonClient client = genesis.connectClient()) {
       ClientKey key = keyOptions.loadKey(client, genesis);
       OperatorChange change =

@@ -19,6 +19,7 @@ import io.cordon.prescriptions.StorageKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -222,9 +223,18 @@ class BackupIT {
             "restore objects --object %s --genesis %s --backup %s --archive %s --output %s",
             object, cluster.genesis, backup, archive, change)
         .assertExitCode(0);
+    Path stateFile = StateFile.getPath(directory.resolve("replay.json.states"), object);
+    FileTime writeTime = Files.getLastModifiedTime(stateFile);
+    runCommand(
+            "restore objects --object %s --genesis %s --backup %s --archive %s --output %s",
+            object, cluster.genesis, backup, archive, change)
+        .assertExitCode(2);
+    assertThat(Files.getLastModifiedTime(stateFile))
+        .as("state file after a repeat with an existing --output")
+        .isEqualTo(writeTime);
     ObjectState state =
         StateFile.readState(
-            StateFile.getPath(directory.resolve("replay.json.states"), object),
+            stateFile,
             ByteString.copyFrom(
                 Json.parseObject(Files.readAllBytes(change))
                     .findValue("state_root")
