@@ -15,9 +15,12 @@
 A request that optimized code had confirmed was rejected by a replay, which lost access to its writes. The reverse could happen too, once the replay's JVM was warm.
 
 That process now has no intrinsic for the hash, and each call's `ReplayMode` decides whether it throws. By default it does. If that contradicts the signed header, `LegacyReplay` lets it work in all calls,
-in all calls from each index on, and in each call alone.
+in all calls from each index on, in all calls before each index, and in each call alone.
 
 **Tests.** In `ServiceCacheEvidenceTest`: `aReplayFindsASignedResultThatNeededAnOptimizedStringHash`, which was an expected failure, `aReplayFindsABatchDuringWhichTheStringHashWasOptimized`
 and `aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt`. Today's process stands in for the optimized code; no real 0.4.0 was run.
+
+**Strings of one character.** A model upgraded a real 0.4.0 and found that no copy could repeat a batch with words of one and of several characters. The JDK hashes one character outside the intrinsic, so that threw in optimized code too, and the replay let it work. It now throws in every mode.
+`aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt` failed without that. The first such string can also deoptimize the code, which the second case of `aReplayFindsABatchDuringWhichTheStringHashWasOptimized` covers.
 
 **What remains.** A batch in which one call site was optimized and another was not, unless one of those patterns matches it. A copy that signed nothing replays the rejection.

@@ -309,16 +309,16 @@ class ServiceCacheEvidenceTest {
         .isEqualTo(RESULT_STATUS_EXECUTED);
   }
 
-  /** Under 0.4.0, the hash threw until the JVM compiled it, here after the batch's first call. */
-  @Test
-  void aReplayFindsABatchDuringWhichTheStringHashWasOptimized() throws IOException {
+  /** Under 0.4.0, the hash threw before the JVM compiled it, and after a deoptimization. */
+  @ParameterizedTest
+  @CsvSource({"a, 0, 11433", "c, 11371, 0"})
+  void aReplayFindsABatchDuringWhichTheStringHashWasOptimized(
+      char throwingName, long firstCount, long lastCount) throws IOException {
     containmentVersion = 2;
     ruleSet = RuleSet.RELEASE_0_4;
     installJar(
         """
-        static long computeStep(byte[] name) {
-          try { return new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode(); } catch (NullPointerException e) { return 0; }
-        }
+        static long computeStep(byte[] name) { try { return new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode(); } catch (NullPointerException e) { return 0; } }
         """);
     ServiceCatalog host = new ServiceCatalog(directory);
     ExecutionInput input = createInput("a€", "b€", "c€");
@@ -333,12 +333,12 @@ class ServiceCacheEvidenceTest {
 
           @Override
           public byte[] execute(ServiceContext context, byte[] payload) {
-            return (payload[0] == 'a' ? service : optimized).execute(context, payload);
+            return (payload[0] == throwingName ? service : optimized).execute(context, payload);
           }
         };
     ExecutedBatch signed =
         new Step(input, signer, executor, _ -> false).executeBatch(ObjectState.EMPTY);
-    assertThat(listCounts(signed)).containsExactly(0L, 11_402L, 11_433L);
+    assertThat(listCounts(signed)).containsExactly(firstCount, 11_402L, lastCount);
 
     Step step = new Step(input, service, executor, header -> !header.equals(signed.header()));
     assertThat(step.executeBatch(ObjectState.EMPTY).header()).isEqualTo(signed.header());
@@ -350,20 +350,20 @@ class ServiceCacheEvidenceTest {
     ruleSet = RuleSet.RELEASE_0_4;
     installJar(
         """
-        static long computeStep(byte[] name) {
-          long sum = 0;
+        static long computeStep(byte[] name) { long sum = 0;
           for (int i = 0; i < 500_000; i++) sum += new String(name, java.nio.charset.StandardCharsets.UTF_8).hashCode();
-          return sum;
-        }
+          return sum; }
         """);
     ServiceCatalog host = new ServiceCatalog(directory);
-    ExecutionInput input = createInput("Wałęsa");
+    ExecutionInput input = createInput("Wałęsa", "€");
     Service service = host.findService(version, input.entry(), input.batch()).orElseThrow();
     Service optimized = ((CachingService) service).selectMode(ReplayMode.OPTIMIZED_STRING_HASH);
     for (int round = 0; round < 10; round++) {
-      new Step(input, optimized, executor, _ -> false).executeBatch(ObjectState.EMPTY);
+      Step step = new Step(input, optimized, executor, _ -> false);
+      assertThat(step.executeBatch(ObjectState.EMPTY).results())
+          .map(result -> result.getStatus())
+          .containsExactly(RESULT_STATUS_EXECUTED, RESULT_STATUS_SERVICE_FAILED);
     }
-
     assertThat(executeBatch(host, input).results().getFirst().getStatus())
         .isEqualTo(RESULT_STATUS_SERVICE_FAILED);
   }

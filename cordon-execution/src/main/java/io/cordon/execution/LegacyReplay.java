@@ -66,7 +66,7 @@ public final class LegacyReplay {
     return contradictsSignature.test(executed.header()) ? firstReplay : executed;
   }
 
-  /** The JVM can have optimized the hash before any call, if it changes this batch at all. */
+  /** The JVM can have optimized or deoptimized the hash before any call that it changes. */
   private ExecutedBatch optimizeStringHash(ExecutedBatch firstReplay) {
     ExecutedBatch executed = executeVariants(_ -> Variant.OPTIMIZED_STRING_HASH);
     int callCount = executed.header().equals(firstReplay.header()) ? 0 : executed.results().size();
@@ -75,6 +75,12 @@ public final class LegacyReplay {
       executed =
           executeVariants(
               call -> call < firstIndex ? Variant.UNCHANGED : Variant.OPTIMIZED_STRING_HASH);
+    }
+    for (int index = 1; index < callCount && canContinue(executed); index++) {
+      int endIndex = index;
+      executed =
+          executeVariants(
+              call -> call < endIndex ? Variant.OPTIMIZED_STRING_HASH : Variant.UNCHANGED);
     }
     return executed;
   }

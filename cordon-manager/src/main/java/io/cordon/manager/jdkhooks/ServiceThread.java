@@ -50,6 +50,11 @@ public final class ServiceThread extends Thread {
         : access;
   }
 
+  /** In a replay of release 0.4.0, returns the null that optimized code read too. */
+  public static @Nullable Object hideStringAccess(Object access) {
+    return currentThread() instanceof ServiceThread ? null : access;
+  }
+
   /** Replaces the wall clock in the JDK's code. */
   public static long getTimeMs() {
     return currentThread() instanceof ServiceThread thread ? thread.timeMs : DEFAULT_TIME_MS;

@@ -48,7 +48,9 @@ final class JdkPatch {
     patch.removeNondeterminism();
     patch.limitBuffers();
     ProcessKind kind = ProcessKind.valueOf(arguments[1]);
-    patch.bypassAccessField(kind);
+    patch.bypassAccessField(kind, "utf16hashCode", "filterStringAccess");
+    // This method hashes a string of one character itself, outside the intrinsic.
+    patch.bypassAccessField(kind, "hashCodeOfUTF16", "hideStringAccess");
     if (kind != ProcessKind.RELEASE_0_4) {
       patch.observeZlibStreams("java/util/zip/Inflater");
       patch.observeZlibStreams("java/util/zip/Deflater");
@@ -102,10 +104,12 @@ final class JdkPatch {
    * The patched {@code Class.hashCode} initializes {@code ArraysSupport} so early that its field
    * {@code JLA} stays null. The hash of a string outside Latin-1 needs that object.
    */
-  private void bypassAccessField(ProcessKind kind) throws IOException {
+  private void bypassAccessField(ProcessKind kind, String methodName, String replayHookName)
+      throws IOException {
     editor.patchClass(
         "jdk/internal/util/ArraysSupport",
-        ClassTransform.transformingMethodBodies(
+        JdkEditor.transformMethods(
+            methodName,
             (code, element) -> {
               if (element instanceof FieldInstruction access
                   && access.opcode() == Opcode.GETSTATIC
@@ -119,7 +123,7 @@ final class JdkPatch {
                   JdkEditor.callHook(
                           code,
                           ServiceThread.class,
-                          "filterStringAccess",
+                          replayHookName,
                           "(Ljava/lang/Object;)Ljava/lang/Object;")
                       .checkcast(access.typeSymbol());
                 }
