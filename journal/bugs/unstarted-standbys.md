@@ -10,4 +10,6 @@
 
 **Hosts of the genesis.** One that has never started counts as up during the cluster's first grace period, as does one that has not returned after a restart of the cluster. The log cannot tell, because a host without a copy submits nothing. So `prepare` and `submit` count a new standby that does not answer them as down. `RunningCopyChecksTest.hostsThatDoNotAnswerBecomeTheStandbysOfOnlyFDomains` failed without that. An operator who cannot reach the new standbys of over f domains needs `--allow-stall`.
 
+A model then stalled the log by keeping a silent standby as the only one of its domain. So every silent host of a changed list now counts as down. `standbysThatDoNotAnswerRemainTheOnlyOnesOfOnlyFDomains` failed without that.
+
 **Cost.** An added host gets copies only after it has started.

@@ -54,7 +54,7 @@ public final class RunningCopyChecks {
 
   /**
    * In a grace period the log counts a host as up although it has not started. So this repeats the
-   * log's checks, with the new standbys that do not answer as down.
+   * log's checks, with the silent hosts of each changed list of standbys as down.
    */
   private static void validateNewStandbys(
       ChangeContext context,
@@ -64,10 +64,10 @@ public final class RunningCopyChecks {
       throws InvalidMessageException {
     Roster current = context.roster();
     List<Integer> silentHosts =
-        IntStream.range(0, current.getHostCount())
-            .filter(host -> planned.isStandby(host) && !current.isStandby(host))
-            .filter(host -> !statuses.containsKey(host))
-            .boxed()
+        planned.getActiveDomains().stream()
+            .filter(domain -> !planned.getStandbys(domain).equals(current.getStandbys(domain)))
+            .flatMap(domain -> planned.getStandbys(domain).stream())
+            .filter(host -> current.isKnownHost(host) && !statuses.containsKey(host))
             .toList();
     new ChangeContext(
             context.parameters(),

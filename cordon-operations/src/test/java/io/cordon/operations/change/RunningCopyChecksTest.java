@@ -13,6 +13,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class RunningCopyChecksTest {
   private final TestCluster cluster =
       TestCluster.newBuilder().setDomains(4, 2).setObjects(1, 4).build();
-  private final Roster roster = cluster.getIdentity().getGenesisRoster();
+  private Roster roster = cluster.getIdentity().getGenesisRoster();
   private final View view = createView();
   private final Map<Integer, HostStatus> statuses = new HashMap<>();
   private final OperatorChange.Builder change = OperatorChange.newBuilder();
@@ -106,6 +107,28 @@ class RunningCopyChecksTest {
     }
 
     assertThatThrownBy(this::validateChange).hasMessageStartingWith("the log would need 3 of 4");
+  }
+
+  @Test
+  void standbysThatDoNotAnswerRemainTheOnlyOnesOfOnlyFDomains() {
+    Roster genesis = TestCluster.newBuilder().setDomains(4, 3).build().getRoster();
+    Membership.Builder membership = genesis.getMembership().toBuilder();
+    statuses.clear();
+    change.clear();
+    for (int domain = 0; domain < 2; domain++) {
+      List<Integer> hosts = genesis.getActiveHosts(domain);
+      membership.getDomainsBuilder(domain).clearStandbys().addAllStandbys(hosts);
+      change
+          .addActionsBuilder()
+          .getSetStandbysBuilder()
+          .setDomain(genesis.getDomain(domain).getName())
+          .addHosts(genesis.getHost(hosts.getLast()).getName());
+    }
+    roster = new Roster(membership.build());
+    assertThatThrownBy(this::validateChange).hasMessageStartingWith("the log would need 3 of 4");
+
+    statuses.put(roster.getActiveHosts(0).getLast(), HostStatus.getDefaultInstance());
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
   }
 
   private void validateChange() throws InvalidMessageException {
