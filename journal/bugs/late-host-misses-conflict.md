@@ -14,6 +14,9 @@ A model broke the first fix: a former standby preferred the state of its demotio
 **Only that host halted.** The others went on without the writes, because no domain believes one host of another, and the stored cluster state says nothing about timelines. Now the feed carries each certified consensus state once, and a host stores it until one covers its last order entry (`FeedPosition`). After a conflict the host takes no page, sends that proof to its standbys, and halts 500 ms later. They treat it as they treat a standby's, so a hostile host gains nothing: it needs a certificate of f + 1 domains that contradicts the log.
 `RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` was the expected failure, and now also names every standby. `replicaHostsHaltWithoutEvidenceIfAllStandbysAreRolledBack` required that the standbys keep running, and now requires that they halt. `aReplicaHostThatReturnsLateHaltsAtEachStart` starts them again with that host.
 
+**Both histories changed the membership.** A model found that no standby halted then, because each verified the proof against its own epoch of that number. `EpochChain.verifyOtherHistory` now branches at the first membership that differs, and reports carry all epochs. Retired keys could forge such a branch, so hosts of f + 1 domains that are still active must have attested it.
+`RollbackTest.aReplicaHostHaltsTheStandbysIfBothHistoriesChangedTheMembership` failed without the fix, and `CertificatesTest.anotherMembershipOfAKnownEpochNeedsActiveAttesters` tests the condition. The standbys still continue if their history has removed too many of those attesters, or if the lost history's epochs exceed 1 MiB.
+
 **What remains.** A lost history that ended before its first certificate, within about 2 s of the fork, halts only the returning host. So does a certificate with a hostile domain's invalid signature. Reports of f + 1 domains' hosts were not built, because one surviving host would not suffice.
 
 **Tests.** `RollbackTest.aReplicaHostThatReturnsLateHaltsAtEachStart` and `BackupWithoutValidatorTest.theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange` failed without the fixes. Both of the finder's scripts pass.

@@ -6,6 +6,7 @@ import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CorroborationOrBuilder;
 import java.util.BitSet;
+import java.util.List;
 
 /** Verifies commit certificates. Of f + 1 attesting domains, one is correct and saw the commit. */
 public final class Certificates {
@@ -56,12 +57,12 @@ public final class Certificates {
    */
   public static boolean lacksActiveAttesters(CorroborationOrBuilder claim, Roster roster) {
     return claim.getAttesterHostsCount() > 0
-        && claim.getAttesterHostsList().stream()
-                .filter(roster::isActiveHost)
-                .map(roster::getDomainOf)
-                .distinct()
-                .count()
-            <= roster.getMaxFaulty();
+        && lacksActiveAttesters(claim.getAttesterHostsList(), roster);
+  }
+
+  static boolean lacksActiveAttesters(List<Integer> hosts, Roster roster) {
+    return hosts.stream().filter(roster::isActiveHost).map(roster::getDomainOf).distinct().count()
+        <= roster.getMaxFaulty();
   }
 
   /** Checks that {@code certificate} has f + 1 valid attestations and nothing else. */

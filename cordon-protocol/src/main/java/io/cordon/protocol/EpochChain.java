@@ -1,5 +1,6 @@
 package io.cordon.protocol;
 
+import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CertifiedNames;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
@@ -67,6 +68,33 @@ public final class EpochChain {
       }
     }
     return chain;
+  }
+
+  /**
+   * Returns the chain of another history, as proof of a fork and never for adoption. If one of
+   * {@code otherChanges} gives a known epoch another membership, the chain branches there. Hosts of
+   * f + 1 domains that are still active must have attested that change, so one of them is correct.
+   */
+  public EpochChain verifyOtherHistory(List<EpochChange> otherChanges)
+      throws InvalidMessageException {
+    for (EpochChange change : otherChanges) {
+      long epoch = change.getMembership().getEpoch();
+      if (epoch > 0
+          && epoch < rosters.size()
+          && !getRoster(epoch).getMembership().equals(change.getMembership())) {
+        List<Integer> attesters =
+            change.getCertificate().getAttestationsList().stream()
+                .map(Attestation::getHost)
+                .toList();
+        if (Certificates.lacksActiveAttesters(attesters, getRoster())) {
+          throw new InvalidMessageException(
+              "another membership of epoch %d has active attesters in at most %d domains",
+              epoch, getRoster().getMaxFaulty());
+        }
+        return getPrefix((int) epoch - 1).extendChain(List.of(change)).extendChain(otherChanges);
+      }
+    }
+    return extendChain(otherChanges);
   }
 
   /**

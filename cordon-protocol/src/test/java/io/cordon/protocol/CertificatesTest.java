@@ -81,20 +81,43 @@ class CertificatesTest {
         .hasMessageContaining("does not match its certificate");
   }
 
+  @Test
+  void anotherMembershipOfAKnownEpochNeedsActiveAttesters() throws InvalidMessageException {
+    EpochChange own = createExclusion(List.of(0, 1), 4, 6, 8);
+    EpochChain extended = chain.extendChain(List.of(own));
+    EpochChange other = createExclusion(List.of(6), 0, 4, 6);
+    assertThat(extended.verifyOtherHistory(List.of(own)).getChanges()).containsExactly(own);
+    assertThat(extended.verifyOtherHistory(List.of(other)).getChanges()).containsExactly(other);
+
+    EpochChange forged = createExclusion(List.of(6), 0, 2, 4);
+    assertThatThrownBy(() -> extended.verifyOtherHistory(List.of(own, forged)))
+        .hasMessageContaining("active attesters in at most 1 domains");
+    EpochChange.Builder padded = forged.toBuilder();
+    padded.getCertificateBuilder().addAttestationsBuilder().setHost(6);
+    assertThatThrownBy(() -> extended.verifyOtherHistory(List.of(own, padded.build())))
+        .hasMessageContaining("expected exactly 3");
+  }
+
   private void assertRejected(CommitCertificate certificate) {
     assertThatThrownBy(() -> chain.minimizeCertificate(certificate))
         .hasMessageContaining("2 valid attestations, expected 3");
   }
 
   private EpochChange createExclusion() {
+    return createExclusion(List.of(0), 2, 4, 6);
+  }
+
+  private EpochChange createExclusion(List<Integer> domains, int... attesters) {
     Membership.Builder membership = cluster.getGenesis().getMembership().toBuilder().setEpoch(1);
-    membership.getDomainsBuilder(0).setExclusion(Exclusion.getDefaultInstance());
+    for (int domain : domains) {
+      membership.getDomainsBuilder(domain).setExclusion(Exclusion.getDefaultInstance());
+    }
     StateSummary.Builder summary =
         StateSummary.newBuilder()
             .setMembershipDigest(MessageDigests.hashMembership(membership.build()));
     return EpochChange.newBuilder()
         .setCertificate(
-            createAttestation(statement.toBuilder().setSummary(summary).build(), 2, 4, 6))
+            createAttestation(statement.toBuilder().setSummary(summary).build(), attesters))
         .setMembership(membership)
         .build();
   }

@@ -94,7 +94,7 @@ public final class ForkDetector {
       peers.sendMessage(
           host,
           Channel.CONSENSUS,
-          createReport(List.of(), log.getChain().getChangesAfter(commonEpoch)));
+          createReport(List.of(), selectChanges(log.getChain(), commonEpoch)));
     }
     Roster roster = log.getChain().getRoster();
     conflictsByDomain.keySet().retainAll(roster.getActiveDomains());
@@ -104,17 +104,17 @@ public final class ForkDetector {
         && (log.isCoveredByChain(manifest.getState()) || !changes.isEmpty())) {
       conflict.verified = true;
       // These epochs are of the other history, so the log must not adopt them.
-      EpochChain chain = log.getChain().extendChain(changes);
+      EpochChain chain = log.getChain().verifyOtherHistory(changes);
       haltHost(
           log.describeConflict(manifest.getState()),
           List.of(SnapshotDownload.verifyManifest(chain, manifest)),
-          chain.getChangesAfter(commonEpoch));
+          selectChanges(chain, commonEpoch));
     } else if (conflictsByDomain.size() > roster.getMaxFaulty()) {
       haltHost(
           "the history of domains %s contradicts this host's commit %d"
               .formatted(conflictsByDomain.keySet(), log.getProgress().getCommitIndex()),
           List.of(),
-          log.getChain().getChangesAfter(commonEpoch));
+          selectChanges(log.getChain(), commonEpoch));
     }
   }
 
@@ -163,12 +163,21 @@ public final class ForkDetector {
         });
   }
 
+  /** The two histories can also differ in the epochs up to {@code commonEpoch}. */
+  private static List<EpochChange> selectChanges(EpochChain chain, long commonEpoch) {
+    return chain.getChangesAfter(isWithinSizeLimit(chain.getChanges()) ? 0 : commonEpoch);
+  }
+
+  private static boolean isWithinSizeLimit(List<EpochChange> changes) {
+    return changes.stream().mapToLong(EpochChange::getSerializedSize).sum()
+        <= MAX_EPOCH_CHANGE_BYTES;
+  }
+
   private ConsensusMessage.Builder createReport(
       List<SnapshotManifest> otherManifests, List<EpochChange> changes) {
     HistoryConflict.Builder report =
         HistoryConflict.newBuilder().setHalting(halting).addAllManifests(otherManifests);
-    if (changes.stream().mapToLong(EpochChange::getSerializedSize).sum()
-        <= MAX_EPOCH_CHANGE_BYTES) {
+    if (isWithinSizeLimit(changes)) {
       report.addAllEpochChanges(changes);
     }
     if (log.getSnapshot() instanceof Snapshot own) {

@@ -273,13 +273,54 @@ class RollbackTest {
     sendRequests(3);
     List<SimulatedHost.DiskImage> images =
         rolledBack.stream().map(SimulatedHost::copyDisk).toList();
+    replaceStandbys(6);
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    rolledBack.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(rolledBack, false);
+    runForMs(12_000);
+
+    startHosts(cluster.getHostsOfDomain(ROLLED_BACK_DOMAINS), false);
+    runForMs(10_000);
+
+    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10);
+  }
+
+  /** The standbys that certified the lost history are no standbys of the continuing one. */
+  @Test
+  void aReplicaHostHaltsTheStandbysIfBothHistoriesChangedTheMembership() {
+    createCluster(2);
+    List<SimulatedHost> hosts = cluster.getHosts();
+    SimulatedHost survivor = hosts.get(1);
+    List<SimulatedHost> others = hosts.stream().filter(host -> host != survivor).toList();
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images = hosts.stream().map(SimulatedHost::copyDisk).toList();
+    replaceStandbys(1, 2, 3, 4, 5);
+    sendRequests(3);
+    runForMs(5_000);
+    hosts.forEach(SimulatedHost::crash);
+    others.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(others, false);
+    runForMs(12_000);
+    replaceStandbys(6);
+
+    startHosts(List.of(survivor), false);
+    runForMs(10_000);
+
+    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10, 13);
+  }
+
+  /** Starts epoch 1, in which the second host of each of {@code domains} is its standby. */
+  private void replaceStandbys(int... domains) {
     Roster roster = cluster.getTestCluster().getRoster();
     OperatorChange.Builder change = OperatorChange.newBuilder();
-    change
-        .addActionsBuilder()
-        .getSetStandbysBuilder()
-        .setDomain(roster.getDomain(6).getName())
-        .addHosts(roster.getHost(13).getName());
+    for (int domain : domains) {
+      change
+          .addActionsBuilder()
+          .getSetStandbysBuilder()
+          .setDomain(roster.getDomain(domain).getName())
+          .addHosts(roster.getHost(2 * domain + 1).getName());
+    }
     cluster
         .getHost(0)
         .getEnvironment()
@@ -293,15 +334,6 @@ class RollbackTest {
                 .toByteString());
     runForMs(12_000);
     assertThat(cluster.getHost(0).getHandler(Node.class).getStatus().getEpoch()).isOne();
-    cluster.getHosts().forEach(SimulatedHost::crash);
-    rolledBack.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
-    startHosts(rolledBack, false);
-    runForMs(12_000);
-
-    startHosts(cluster.getHostsOfDomain(ROLLED_BACK_DOMAINS), false);
-    runForMs(10_000);
-
-    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10);
   }
 
   private void createCluster(int hostsPerDomain) {
