@@ -20,5 +20,9 @@ On a low disk, a state that has shrunk by 1 MiB becomes a version. Whether a ser
 **On real processes,** once at 60be40d6: four hosts with 128 MiB stored 83 MB of expiring values, and all were short. About 14 s after the expiry all were ready, after 10 s of reads with 41 receipts.
 The script of the [reserve's own bug](page-garbage-fills-disk.md) still passes.
 
+**One expired entry sufficed.** A model then filled real disks with requests that each stored permanent values and a lock of one second: every admitted request left the reason for the next. The expired entries must now be in 1 MiB of pages, like the stored results.
+The estimate reads no page. A subtree that is not loaded counts whole, until an admitted request loads it. The second case of `aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests` failed without that.
+A backoff after intervals that free nothing was rejected on paper: the tester's disks had space for only about two further rounds. A service whose every request leaves hundreds of expiring entries beside permanent ones can still renew the exemption.
+
 **Cost.** A field of `Batch`, which earlier releases discarded before they hashed a batch, so their heights replay as they ran. Hosts with space do not set it.
 A hostile proposer can make a batch purge 2 MiB, which counts as its execution units. Without any requests, nothing is purged.

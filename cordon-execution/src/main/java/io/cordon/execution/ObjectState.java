@@ -139,11 +139,26 @@ public final class ObjectState {
     return reader.findEntry(rootNode, key).entry().expiresAtMs();
   }
 
-  /** Returns whether a batch with {@code horizonMs} would find a service's entry to purge. */
-  public boolean hasPurgeableEntry(long horizonMs) {
+  /**
+   * Returns whether a batch with {@code horizonMs} may find a service's entries to purge in {@code
+   * minBytes} of pages. It reads no page, so a subtree that is not loaded counts whole.
+   */
+  public boolean hasPurgeableEntries(long horizonMs, long minBytes) {
     return rootNode instanceof Branch root
-        && root.left instanceof TrieNode entries
-        && entries.minExpiryMs < horizonMs - BatchState.PURGE_DELAY_MS;
+        && estimateExpiredBytes(root.left, horizonMs - BatchState.PURGE_DELAY_MS, minBytes)
+            >= minBytes;
+  }
+
+  /** Stops at {@code limitBytes}. Small pages count as full ones, which bounds the traversal. */
+  private static long estimateExpiredBytes(@Nullable TrieNode node, long timeMs, long limitBytes) {
+    if (node == null || limitBytes <= 0 || node.minExpiryMs >= timeMs) {
+      return 0;
+    }
+    if (node instanceof Branch branch && branch.isLoaded()) {
+      long leftBytes = estimateExpiredBytes(branch.left, timeMs, limitBytes);
+      return leftBytes + estimateExpiredBytes(branch.right, timeMs, limitBytes - leftBytes);
+    }
+    return Math.max(node.byteCount, TrieNode.PAGE_BYTES);
   }
 
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */

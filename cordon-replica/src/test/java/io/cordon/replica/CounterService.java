@@ -21,6 +21,9 @@ final class CounterService implements Service {
   /** The values of such a payload expire after {@link #FILL_LIFETIME_MS}. */
   static final String EXPIRING_FILL_PREFIX = FILL_PREFIX + "expiring ";
 
+  /** This payload also writes one small entry that expires after a second. */
+  static final String LOCK_PAYLOAD = "lock";
+
   static final long FILL_LIFETIME_MS = 60_000;
 
   static final long FILL_BYTES = 192_000;
@@ -56,6 +59,9 @@ final class CounterService implements Service {
     byte[] next = Long.toString(count + (lying.getAsBoolean() ? 1000 : 1)).getBytes(UTF_8);
     context.put(KEY, next);
     String text = new String(payload, UTF_8);
+    if (text.equals(LOCK_PAYLOAD)) {
+      context.put(payload, next, context.getLogTimeMs() + 1_000);
+    }
     if (text.startsWith(FILL_PREFIX)) {
       for (int index = 0; index < FILL_BYTES / FILL_VALUE_BYTES; index++) {
         byte[] key = (text + " " + index).getBytes(UTF_8);

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host whose disk has space for one copy and the reserve, but not for two copies. */
 class DiskSpaceTest {
@@ -84,17 +86,18 @@ class DiskSpaceTest {
     assertThat(harness.getReplicas(HOST).findDiskShortage()).isEmpty();
   }
 
-  @Test
-  void aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", CounterService.LOCK_PAYLOAD})
+  void aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests(String payload) {
     for (int step = 0; step < 600; step++) {
       getDisk().setCapacityBytes(getDisk().countBytes() + (16 << 20));
-      harness.sendIncrement(HOST);
+      harness.sendRequest(HOST, harness.createRequest(0, 0, payload));
       harness.cluster.runForMs(100);
     }
     long count = harness.incrementCounter(0);
 
     for (int step = 0; step < 200; step++) {
-      harness.sendIncrement(HOST);
+      harness.sendRequest(HOST, harness.createRequest(0, 0, payload));
       harness.cluster.runForMs(100);
     }
     assertThat(harness.incrementCounter(0)).isEqualTo(count + 1);

@@ -111,9 +111,11 @@ public final class StateVersions {
     return writtenStateBytes - stateBytes >= MIN_RECLAIMABLE_BYTES;
   }
 
-  /** Returns whether a batch can purge more of {@code state} than the results of a few requests. */
+  /**
+   * Returns whether a batch can purge more of {@code state} than a few requests leave to expire.
+   */
   boolean hasExpiredData(ObjectState state, long logTimeMs) {
-    return state.hasPurgeableEntry(logTimeMs - retentionMs)
+    return state.hasPurgeableEntries(logTimeMs - retentionMs, MIN_RECLAIMABLE_BYTES)
         || (state.getStoredResultBytes() >= MIN_RECLAIMABLE_BYTES
             && state.hasPurgeableResult(logTimeMs));
   }
