@@ -12,4 +12,6 @@
 
 **Joined tokens.** Two tokens without a newline between them look like one valid token. A running gateway now reports a token that continues one that it had loaded, until the file is repaired (`CertificateFilesTest.aTokenThatIsAppendedWithoutANewlineIsReportedUntilItIsRepaired`). Splitting it was rejected, because the next start would join it again. Refusing 128 hex digits was rejected, because 0.4.0 allowed them.
 
+A model found that this check disabled a caller who rotated `TOKEN` to `TOKEN-v2`. It now skips a token that the previous read listed, or whose remainder is too short for a token (`aTokenIsRotatedToOneThatStartsWithIt`).
+
 **Open.** A gateway that starts after the append cannot tell.

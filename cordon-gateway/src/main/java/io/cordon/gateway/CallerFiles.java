@@ -89,9 +89,12 @@ public record CallerFiles(
       throws InvalidFileException {
     for (String previous : previousTokens) {
       for (int index = 0; index < tokens.size(); index++) {
+        String token = tokens.get(index);
         if (tokenFile != null
             && !tokens.contains(previous)
-            && tokens.get(index).startsWith(previous)) {
+            && !previousTokens.contains(token)
+            && token.startsWith(previous)
+            && token.length() >= previous.length() + SecretFiles.MIN_TOKEN_LENGTH) {
           throw new InvalidFileException(
               tokenFile,
               "token %d continues an earlier one; insert the missing newline after its first %d characters"

@@ -17,7 +17,10 @@ import java.util.regex.Pattern;
 
 /** Files with a token or a password, to which other users must have no access. */
 final class SecretFiles {
-  private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{32,512}");
+  static final int MIN_TOKEN_LENGTH = 32;
+
+  private static final Pattern TOKEN =
+      Pattern.compile("[A-Za-z0-9._~+/=-]{" + MIN_TOKEN_LENGTH + ",512}");
   private static final int TOKEN_BYTES = 32;
   private static final int MAX_FILE_BYTES = 4096;
 

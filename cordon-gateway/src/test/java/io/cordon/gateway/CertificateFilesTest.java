@@ -78,6 +78,24 @@ class CertificateFilesTest extends GatewayFixture {
   }
 
   @Test
+  void aTokenIsRotatedToOneThatStartsWithIt() throws IOException {
+    Path keyFile = outputDirectory.resolve("shop.key");
+    new KeyFile(Ed25519.generatePrivateKey()).writeKey(keyFile);
+    Path tokenFile = outputDirectory.resolve("shop.token");
+    List<CallerFiles> files = List.of(new CallerFiles(keyFile, tokenFile, null, false));
+    CallerLoader loader = new CallerLoader(cluster.getIdentity());
+    loader.loadCallers(files, true);
+    String token = Files.readString(tokenFile).strip();
+    String successor = token + "b".repeat(64);
+
+    for (String content : List.of(token + "\n" + successor, successor, successor + "-v3")) {
+      Files.writeString(tokenFile, content);
+      loader.loadCallers(files, true);
+      assertThat(loader.getCallers().listErrors()).isEmpty();
+    }
+  }
+
+  @Test
   void theValidEntryOfAKeyStoreIsServedUnderAnyAlias() throws Exception {
     assertRenewedEntryIsServed(Instant.now());
   }
