@@ -10,3 +10,5 @@
 **Failed attempt.** The library's JCE path rejects the cv448 key too, so such keys stay unsupported.
 
 **Cost.** One public-key operation for each subkey at the start.
+
+**A regression of the fix.** A model found that a mail signature or a truncated block after an armored secret key made the whole file unusable, which 0.4.0 had read. Each block is now parsed alone, and the keys before an invalid one are kept. `EncryptionTest.anArmoredSecretKeyIsReadWhateverFollowsIt` failed without that.

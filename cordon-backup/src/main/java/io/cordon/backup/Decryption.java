@@ -53,13 +53,7 @@ public final class Decryption {
   /** Reads concatenated outputs of {@code gpg --export-secret-keys}. One key must be unlocked. */
   public static Decryption readSecretKeys(Path file, char[] passphrase)
       throws InvalidFileException {
-    byte[] bytes = readKeyFile(file);
-    List<PGPSecretKey> secretKeys = new ArrayList<>();
-    try {
-      secretKeys.addAll(SecretKeyPackets.parseKeys(bytes));
-    } catch (IOException | RuntimeException _) {
-      // Reported below, like an empty file.
-    }
+    List<PGPSecretKey> secretKeys = new ArrayList<>(SecretKeyPackets.parseKeys(readKeyFile(file)));
     secretKeys.removeIf(key -> key.isPrivateKeyEmpty() || !key.getPublicKey().isEncryptionKey());
     if (secretKeys.isEmpty()) {
       throw new InvalidFileException(

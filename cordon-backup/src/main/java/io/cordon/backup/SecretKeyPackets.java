@@ -26,9 +26,26 @@ final class SecretKeyPackets {
 
   private SecretKeyPackets() {}
 
-  /** Returns the keys of known algorithms, and throws if the file is no sequence of packets. */
-  static List<PGPSecretKey> parseKeys(byte[] file) throws IOException {
-    ByteBuffer packets = ByteBuffer.wrap(removeArmor(file));
+  /** Returns the keys of known algorithms, from the blocks that precede the first invalid one. */
+  static List<PGPSecretKey> parseKeys(byte[] file) {
+    List<PGPSecretKey> keys = new ArrayList<>();
+    try (InputStream input = PGPUtil.getDecoderStream(new ByteArrayInputStream(file))) {
+      // An armored stream ends once for each block, but a bulk read continues into the next.
+      ByteArrayOutputStream block = new ByteArrayOutputStream();
+      do {
+        block.reset();
+        for (int value = input.read(); value >= 0; value = input.read()) {
+          block.write(value);
+        }
+        keys.addAll(parseBlock(ByteBuffer.wrap(block.toByteArray())));
+      } while (block.size() > 0 && input instanceof ArmoredInputStream);
+    } catch (IOException | RuntimeException _) {
+      // Any text can follow a key. The caller reports a file without one.
+    }
+    return keys;
+  }
+
+  private static List<PGPSecretKey> parseBlock(ByteBuffer packets) throws IOException {
     List<PGPSecretKey> keys = new ArrayList<>();
     while (packets.hasRemaining()) {
       int start = packets.position();
@@ -38,18 +55,6 @@ final class SecretKeyPackets {
           .ifPresent(keys::add);
     }
     return keys;
-  }
-
-  private static byte[] removeArmor(byte[] file) throws IOException {
-    ByteArrayOutputStream packets = new ByteArrayOutputStream();
-    try (InputStream input = PGPUtil.getDecoderStream(new ByteArrayInputStream(file))) {
-      // An armored stream ends once for each block.
-      long byteCount;
-      do {
-        byteCount = input.transferTo(packets);
-      } while (byteCount > 0 && input instanceof ArmoredInputStream);
-    }
-    return packets.toByteArray();
   }
 
   /** Reads a header (RFC 9580, section 4.2). A key file has no partial or indeterminate length. */

@@ -146,6 +146,22 @@ class EncryptionTest {
   }
 
   @Test
+  void anArmoredSecretKeyIsReadWhateverFollowsIt() throws Exception {
+    try (GnuPg gpg = new GnuPg(directory)) {
+      gpg.generateKey("first", "future-default", "");
+      gpg.runCommand(
+          "--passphrase", "", "--armor", "--output", "first.asc", "--export-secret-keys", "first");
+    }
+    String key = readText("first.asc");
+    for (String suffix : List.of("-- \nThe operators\n", key.substring(0, key.length() / 2))) {
+      Files.writeString(directory.resolve("mail"), key + suffix);
+
+      assertThat(decryptFile(encryptContent(content, "first.pub"), readKey("mail", "")))
+          .isEqualTo(content);
+    }
+  }
+
+  @Test
   void anArmoredKeyMayHaveAByteOrderMarkAndIsRefusedInUtf16() throws Exception {
     try (GnuPg gpg = new GnuPg(directory)) {
       gpg.generateKey("first", "future-default", "");
