@@ -24,3 +24,6 @@ and `aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt`. Today's pr
 `aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt` failed without that. The first such string can also deoptimize the code, which the second case of `aReplayFindsABatchDuringWhichTheStringHashWasOptimized` covers.
 
 **What remains.** A batch in which one call site was optimized and another was not, unless one of those patterns matches it. A copy that signed nothing replays the rejection.
+
+**Open: initializers.** A model activated a jar on an optimized, real 0.4.0 whose static initializer hashed `μg`. A replay runs initializers only with the throwing hash, so no mode repeats a request that used that class. `ServiceIsolationTest.aReplayWithTheOptimizedStringHashUsesItInInitializersToo` is the expected failure.
+No fix was tried. One would give that mode its own `InstancePool`, and must consider that an interned literal keeps its hash for the other modes.

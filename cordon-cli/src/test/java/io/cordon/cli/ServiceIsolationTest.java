@@ -2,13 +2,19 @@ package io.cordon.cli;
 
 import static io.cordon.protocol.proto.ResultStatus.RESULT_STATUS_SERVICE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
+import io.cordon.execution.CachingService;
+import io.cordon.execution.RuleSet;
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -105,6 +111,29 @@ class ServiceIsolationTest {
     for (String name : List.of("€", "Wałęsa")) {
       assertThat(readResult(name)).isEqualTo(name.hashCode());
     }
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A replay of release 0.4.0 runs a jar's initializers only with the throwing hash",
+      messagePattern = "Could not initialize class")
+  void aReplayWithTheOptimizedStringHashUsesItInInitializersToo() throws IOException {
+    buildJar(
+        "return name.length == 0 ? Units.HASH : new String(name, \"UTF-8\").hashCode();",
+        "static class Units { static final int HASH = new String(new char[] {956, 103}).hashCode(); }");
+    ServiceVersion version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setContainmentVersion(2)
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
+    Service legacy =
+        new ServiceCatalog(directory).findLegacyService(version, RuleSet.RELEASE_0_4).orElseThrow();
+    service = ((CachingService) legacy).selectMode(CachingService.ReplayMode.OPTIMIZED_STRING_HASH);
+    assertThat(readResult("μg")).isEqualTo("μg".hashCode());
+
+    assertThatCode(() -> assertThat(readResult("")).isEqualTo("μg".hashCode()))
+        .doesNotThrowAnyException();
   }
 
   @Test
