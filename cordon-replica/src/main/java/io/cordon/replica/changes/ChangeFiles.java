@@ -1,5 +1,9 @@
 package io.cordon.replica.changes;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -16,8 +20,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +57,7 @@ final class ChangeFiles {
   private final ChangeDisk disk;
   private final List<ChangeFile> files = new ArrayList<>();
   private final Output executedOutput = new Output();
-  private final Output copiedOutput = new Output();
+  private final Map<Integer, Output> copiedOutputsByObject = new TreeMap<>();
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
   private long evictionTimeMs;
@@ -62,18 +68,27 @@ final class ChangeFiles {
 
   /**
    * Returns once the runs are durable. Files are deleted in the order of their newest blocks, so
-   * {@code copiedRuns}, which can be of any age, share no file with {@code executedRuns}.
+   * {@code copiedRuns}, which can be of any age, get files of their own for each object.
    */
   Usage appendRuns(List<ChangeRun> executedRuns, List<ChangeRun> copiedRuns, long logTimeMs)
       throws IOException {
     try (StoreFiles store = openStore()) {
-      appendToFile(store, copiedOutput, copiedRuns, logTimeMs);
-      appendToFile(store, executedOutput, executedRuns, logTimeMs);
+      long maxFileBytes = capacityBytes / MIN_FILE_COUNT;
+      Map<Integer, List<ChangeRun>> runsByObject =
+          copiedRuns.stream().collect(groupingBy(ChangeRun::getObject, TreeMap::new, toList()));
+      for (Map.Entry<Integer, List<ChangeRun>> entry : runsByObject.entrySet()) {
+        Output output = copiedOutputsByObject.computeIfAbsent(entry.getKey(), _ -> new Output());
+        // One file of each object can keep blocks that are older than the deleted ones.
+        long maxCopiedBytes = maxFileBytes / copiedOutputsByObject.size();
+        appendToFile(store, output, entry.getValue(), maxCopiedBytes, logTimeMs);
+      }
+      appendToFile(store, executedOutput, executedRuns, maxFileBytes, logTimeMs);
       return measureUsage();
     }
   }
 
-  private void appendToFile(StoreFiles store, Output output, List<ChangeRun> runs, long logTimeMs)
+  private void appendToFile(
+      StoreFiles store, Output output, List<ChangeRun> runs, long maxFileBytes, long logTimeMs)
       throws IOException {
     if (runs.isEmpty()) {
       return;
@@ -82,14 +97,22 @@ final class ChangeFiles {
     output.openFile = null;
     if (file == null
         || file.hasMaxRuns()
-        || file.getByteCount() >= Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT)
-        || logTimeMs - output.startTimeMs >= disk.getRetentionMs() / MIN_FILE_COUNT) {
+        || file.getByteCount() >= Math.min(MAX_FILE_BYTES, maxFileBytes)
+        || isExpired(output, logTimeMs)) {
       file = new ChangeFile(nextNumber++, Map.of());
       files.add(file);
       output.startTimeMs = logTimeMs;
     }
     file.appendRuns(store, runs);
     output.openFile = file;
+  }
+
+  private boolean isExpired(Output output, long logTimeMs) {
+    return logTimeMs - output.startTimeMs >= disk.getRetentionMs() / MIN_FILE_COUNT;
+  }
+
+  private Stream<Output> streamOutputs() {
+    return Stream.concat(Stream.of(executedOutput), copiedOutputsByObject.values().stream());
   }
 
   /**
@@ -121,8 +144,11 @@ final class ChangeFiles {
         deleteFile(store, oldest);
         evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
       }
+      copiedOutputsByObject.values().removeIf(output -> isExpired(output, logTimeMs));
+      Set<ChangeFile> openFiles =
+          streamOutputs().flatMap(output -> Stream.ofNullable(output.openFile)).collect(toSet());
       for (ChangeFile file : files) {
-        if (!file.equals(executedOutput.openFile) && !file.equals(copiedOutput.openFile)) {
+        if (!openFiles.contains(file)) {
           file.sealFile(store);
         }
       }
@@ -252,7 +278,7 @@ final class ChangeFiles {
   }
 
   private void deleteFile(StoreFiles store, ChangeFile file) throws IOException {
-    for (Output output : List.of(executedOutput, copiedOutput)) {
+    for (Output output : streamOutputs().toList()) {
       if (file.equals(output.openFile)) {
         output.openFile = null;
       }

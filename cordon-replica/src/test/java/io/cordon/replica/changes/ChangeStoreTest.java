@@ -298,6 +298,29 @@ class ChangeStoreTest {
   }
 
   @Test
+  void objectsThatAreCopiedInTurnLoseTheOldestBlocksFirst() {
+    TestChain later = new TestChain(2).appendBlocks(10_000, "later");
+    disk.capacityBytes = 200_000;
+    logTimeMs = 100_000;
+    int copiedCount = 0;
+    // Block n has the time 10n, so every copied block of the first object is older.
+    for (; disk.files.countBytes() <= disk.capacityBytes; copiedCount += 20) {
+      later
+          .getBlocks()
+          .subList(9_980 - copiedCount, 10_000 - copiedCount)
+          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+      copyBlocks(4_980 - copiedCount, 5_000 - copiedCount);
+      if (store.getExpiryTimeMs() > 0) {
+        break;
+      }
+    }
+    cluster.runForMs(11_000);
+
+    assertThat(store.getExpiryTimeMs()).isBetween(1L, 50_000L);
+    assertServes(later, 10_000, 10_000 - copiedCount);
+  }
+
+  @Test
   void copyingPausesAboveTheCapacity() {
     disk.capacityBytes = 20_000;
 
