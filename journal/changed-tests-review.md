@@ -134,7 +134,7 @@ A model that wrote none of these changes read every test, fixture and checker th
 | `GoldenReplayTest`, `VersionActivationTest`, `PreviousProtocolTest`, `ServiceIsolationTest`, `InvariantMonitor`, `BoundsChecker`, `SimulatedStateDisk` | Stricter: further versions, cases, checks or faults |
 | `OperationsIT`, `ServiceProcessProbe`, `LaggingLearnerRemovalTest`, `RollbackTest`, `WireFormatTest` and all others | As strict: the same assertions, with new version numbers, signatures or set-up methods |
 
-## From 51d44e37 to fe95a3f9
+## From 51d44e37 to 0267a6bd
 
 A model that wrote none of these changes read every test, fixture, checker, scenario and vector that lost lines, and the new tests. It ran two mutations. Nobody has reviewed its own edits, which only add cases and assertions.
 
@@ -153,7 +153,7 @@ A model that wrote none of these changes read every test, fixture, checker, scen
 | `RemovalBudgetTest`'s former expected failure has an expiry | Justified: `change prepare` always sets one. It now also asserts that the removal had to wait. |
 | `ReceiptHeightsTest`: the restarted endorser has a record | Justified: the old input equals that of a run without a receipt. `CapturedRecoveryTest` shows that hosts keep the record. No test shows what [stays open](bugs/recovery-of-captured-groups.md). |
 | `ReadmissionReceiptTest` adds endorsements | Justified: clients now require them, and `ReceiptAfterExclusionsTest` counts five domains. The old input is a receipt of an earlier release, which is still rejected. |
-| `RollbackTest` | Stricter: the standbys must halt too. The late host still has to halt at both starts. |
+| `RollbackTest` | Stricter: the standbys must halt too. The late host still has to halt at both starts. Its change of standbys moved into a helper, with the same values. |
 | `LogTimeEstimatorTest` has a lifetime of 2,000 ms | Stricter: that is the premise that its comment named, and it has a lower bound. The other tests compute no deadline. |
 | `PreviousRetentionTest`, `RestoreInputsTest` | The product refuses more: `--force` no longer suffices, and an old export needs `--new-operators`. Both refusals are asserted. |
 | `HealthSummaryTest` and `StatusPageIT` set `copy_count` | As strict: otherwise missing copies would make every banner a notice, and the tests of other notices could not fail |
