@@ -10,7 +10,12 @@
 
 **Cost.** A request that this limit refuses is authenticated first.
 
-**Still open.** A voter with less than half of its reserve looks up a batch's requests on the event loop, and so does the answer to a probe.
-`aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` is the expected failure. A job of `batchQueue` before `Voter.acceptProposal` was not tried.
+## Voters
 
-**Wrong guess.** Admission read no page until the copy had written a snapshot and restarted.
+A voter with less than half of its reserve also looked up a batch's requests on the event loop, and so did the answer to a probe.
+
+**Fix.** A job of `batchQueue` looks them up, and the limit applies to its result. A probed member holds the reservation meanwhile. Other hosts vote as before, without a job.
+
+**Tests.** `aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` was an expected failure. `aProbedVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` also fails without the fix.
+
+**Cost.** Such a vote waits for one more job. If one peer has 3.5 MiB of batches waiting, or the queue is full, a batch counts as having no repeat.

@@ -11,6 +11,7 @@ import io.cordon.replica.proto.MemoryProof;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.OrderLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,8 @@ record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implement
   }
 
   @Override
-  public @Nullable MemoryProof findMemoryProof(ByteString digest, Batch batch) {
-    return copy.storedResults.findMemoryProof(copy, digest, batch);
+  public void findMemoryProof(
+      int witnessHost, ByteString digest, Batch batch, Consumer<Optional<MemoryProof>> callback) {
+    copy.storedResults.findMemoryProof(copy, witnessHost, digest, batch, callback);
   }
 }

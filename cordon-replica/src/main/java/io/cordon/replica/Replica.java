@@ -163,13 +163,11 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   void acceptProposal(Proposal proposal) {
-    ByteString digest = proposal.digest();
-    Batch batch = proposal.batch();
-    if (batches.isMissing(digest)) {
-      storeBatch(digest, batch);
+    if (batches.isMissing(proposal.digest())) {
+      storeBatch(proposal.digest(), proposal.batch());
       execution.advanceExecution();
-    } else if (store.isWritable() && !storedResults.refusesBatch(this, digest, batch)) {
-      voter.acceptProposal(proposal);
+    } else if (store.isWritable()) {
+      storedResults.checkProposal(this, proposal, () -> voter.acceptProposal(proposal));
     }
   }
 

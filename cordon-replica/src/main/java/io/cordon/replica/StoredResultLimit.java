@@ -6,13 +6,21 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateReadException;
 import io.cordon.execution.StateSizes;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
-import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.ordering.Proposal;
+import io.cordon.replica.ordering.Voter;
 import io.cordon.replica.probe.DiskSpaceProofValidator;
 import io.cordon.replica.proto.MemoryProof;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +34,12 @@ final class StoredResultLimit {
   /** Proposers use this part of the reserve, which is half of what voters allow. */
   private static final int SHARED_RESERVE_DIVISOR = 4;
 
+  private static final int MAX_LOOKUP_BYTES_PER_HOST =
+      Voter.MAX_UNORDERED_PER_PROPOSER * Limits.MAX_BATCH_BYTES;
+
   private final ReplicaContext context;
   private final ReplicaSet replicas;
+  private final Map<Integer, Integer> lookupBytesByHost = new HashMap<>();
   private long measuredCommitIndex = -1;
   private long usedBytes;
   private int copyCount;
@@ -75,22 +87,107 @@ final class StoredResultLimit {
   }
 
   /**
-   * Returns whether {@code member} refuses {@code batch}. Voters allow half of the reserve more
-   * than proposers, so that an admitted request gets its votes.
+   * Runs {@code onAdmitted}, at once or after a lookup, unless {@code member} refuses the batch.
    */
-  boolean refusesBatch(Replica member, ByteString digest, Batch batch) {
+  void checkProposal(Replica member, Proposal proposal, Runnable onAdmitted) {
+    checkBatch(
+        member,
+        proposal.host(),
+        proposal.digest(),
+        proposal.batch(),
+        proposal.tags().size(),
+        isRefused -> {
+          if (member.batches.isMissing(proposal.digest())) {
+            // The batch was ordered during the lookup.
+            member.acceptProposal(proposal);
+          } else if (!isRefused && member.store.isWritable()) {
+            onAdmitted.run();
+          }
+        });
+  }
+
+  /** See {@link io.cordon.replica.probe.ProbedCopy#findMemoryProof}. */
+  void findMemoryProof(
+      Replica member,
+      int witnessHost,
+      ByteString digest,
+      Batch batch,
+      Consumer<Optional<MemoryProof>> callback) {
+    checkBatch(
+        member,
+        witnessHost,
+        digest,
+        batch,
+        /* tagBytes= */ 0,
+        isRefused ->
+            callback.accept(
+                isRefused ? Optional.ofNullable(createMemoryProof(member)) : Optional.empty()));
+  }
+
+  /**
+   * Tells {@code callback} whether {@code member} refuses the batch of {@code host}. A worker looks
+   * up the repeats. If the host has too many waiting lookups, its batch counts as having none.
+   */
+  private void checkBatch(
+      Replica member,
+      int host,
+      ByteString digest,
+      Batch batch,
+      int tagBytes,
+      Consumer<Boolean> callback) {
+    if (!(findVoterLimitedState(member, digest) instanceof ObjectState state)) {
+      callback.accept(false);
+      return;
+    }
+    int byteCount = batch.getSerializedSize() + tagBytes;
+    Consumer<long[]> finisher =
+        expiriesMs -> {
+          lookupBytesByHost.merge(host, -byteCount, Integer::sum);
+          if (replicas.getCopies(member.role.getObject()).contains(member)) {
+            callback.accept(refusesBatch(member, digest, batch, expiriesMs));
+          }
+        };
+    long[] absentExpiriesMs = new long[batch.getRequestsCount()];
+    Arrays.fill(absentExpiriesMs, Long.MIN_VALUE);
+    if (lookupBytesByHost.merge(host, byteCount, Integer::sum) > MAX_LOOKUP_BYTES_PER_HOST) {
+      finisher.accept(absentExpiriesMs);
+      return;
+    }
+    context.batchQueue.addJob(
+        host,
+        () ->
+            batch.getRequestsList().stream()
+                .mapToLong(signed -> findResultExpiryMs(state, signed.getRequest()))
+                .toArray(),
+        finisher,
+        () -> finisher.accept(absentExpiriesMs));
+  }
+
+  /**
+   * Returns null if {@code member} accepts the batch whatever its requests are. Voters allow half
+   * of the reserve more than proposers, so that an admitted request gets its votes.
+   */
+  private @Nullable ObjectState findVoterLimitedState(Replica member, ByteString digest) {
     measureCopies();
-    long limitBytes = context.environment.getStateCapacityBytes();
-    if (hasHalfReserve()
-        || member.batches.findBatch(digest) != null
-        || !(member.execution.findState() instanceof ObjectState state)
-        || !exceedsShare(state)) {
+    return !hasHalfReserve()
+            && member.batches.findBatch(digest) == null
+            && member.execution.findState() instanceof ObjectState state
+            && exceedsShare(state)
+        ? state
+        : null;
+  }
+
+  /** {@code expiriesMs} has the {@link #findResultExpiryMs} of each request of {@code batch}. */
+  private boolean refusesBatch(Replica member, ByteString digest, Batch batch, long[] expiriesMs) {
+    if (findVoterLimitedState(member, digest) == null) {
       return false;
     }
+    long limitBytes = context.environment.getStateCapacityBytes();
     List<Request> newRequests =
-        batch.getRequestsList().stream()
-            .map(SignedRequest::getRequest)
-            .filter(request -> !isExemptRepeat(request, findResultExpiryMs(state, request)))
+        IntStream.range(0, expiriesMs.length)
+            .filter(
+                index -> !isExemptRepeat(batch.getRequests(index).getRequest(), expiriesMs[index]))
+            .mapToObj(index -> batch.getRequests(index).getRequest())
             .toList();
     return newRequests.stream()
             .anyMatch(request -> usedBytes > limitBytes || request.getRetentionMs() != 0)
@@ -100,10 +197,7 @@ final class StoredResultLimit {
   /**
    * Returns the proof that witnesses require for a refusal, or null if {@code member} must vote.
    */
-  @Nullable MemoryProof findMemoryProof(Replica member, ByteString digest, Batch batch) {
-    if (!refusesBatch(member, digest, batch)) {
-      return null;
-    }
+  private @Nullable MemoryProof createMemoryProof(Replica member) {
     MemoryProof.Builder proof = MemoryProof.newBuilder();
     long totalBytes = 0;
     boolean exceedsShare = false;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.Optional;
 import java.util.Set;
@@ -183,9 +183,6 @@ class StoredResultLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Near the state capacity, a voter looks up a batch's repeats on the event loop",
-      messagePattern = "page reads before a vote")
   void aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop() {
     Set<String> readingMethods = recordPageReadsNearCapacity();
 
@@ -195,6 +192,28 @@ class StoredResultLimitTest {
     }
 
     assertThat(readingMethods).as("page reads before a vote").doesNotContain("acceptProposal");
+  }
+
+  /** Host 0 gets the batch only from witnesses, and the quorum needs its vote. */
+  @Test
+  void aProbedVoterNearTheStateCapacityReadsNoPageOnTheEventLoop() {
+    Set<String> readingMethods = recordPageReadsNearCapacity();
+    harness
+        .cluster
+        .getNetwork()
+        .addFilter(
+            (_, receiver, channel, _) ->
+                receiver != 3 && (receiver != 0 || channel != Channel.REPLICA));
+
+    for (int index = 0; index < 3; index++) {
+      harness.sendRequest(1, harness.testCluster.signRequest(createRetainedRequest().build()));
+      harness.cluster.runForMs(2_000);
+    }
+
+    assertThat(readingMethods)
+        .as("page reads before the answer to a probe")
+        .contains("findResultExpiryMs")
+        .doesNotContain("acceptDemand");
   }
 
   /** Collects the methods on the stack at each read of host 0. Its caches are empty. */

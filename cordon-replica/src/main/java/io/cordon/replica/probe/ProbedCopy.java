@@ -5,6 +5,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.proto.MemoryProof;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ public interface ProbedCopy {
   /** Returns whether {@link #voteForBatch} may be called. */
   boolean canVote();
 
-  /** Returns the proof that exempts the copy if it lacks memory for {@code batch}, or else null. */
-  @Nullable MemoryProof findMemoryProof(ByteString digest, Batch batch);
+  /**
+   * Gives {@code callback}, at once or later, the proof that exempts the copy if it lacks memory
+   * for {@code batch}.
+   */
+  void findMemoryProof(
+      int witnessHost, ByteString digest, Batch batch, Consumer<Optional<MemoryProof>> callback);
 }

@@ -5,7 +5,6 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
-import io.cordon.replica.proto.MemoryProof;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
@@ -50,17 +49,16 @@ public final class Responder {
   private static final class Accepted {
     final SignedReservation reservation;
 
-    /** By domain, the witnesses that get the exemption if the batch is not authentic. */
+    /** By domain, the witnesses that get the exemption if the batch is refused. */
     final Map<Integer, Integer> witnessHosts = new TreeMap<>();
 
-    /** The batch, until the vote starts. */
+    /** The batch, from the end of the memory check until the vote starts. */
     @Nullable Batch batch;
 
     int rejectedIndex = -1;
 
-    Accepted(ProbedBatch probed) {
-      reservation = probed.getReservation();
-      batch = probed.getBatch();
+    Accepted(SignedReservation reservation) {
+      this.reservation = reservation;
     }
   }
 
@@ -183,11 +181,6 @@ public final class Responder {
           || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
         return;
       }
-      if (copy.findMemoryProof(reservation.getBatchDigest(), probed.getBatch())
-          instanceof MemoryProof proof) {
-        sendExemption(host, reservation, VoteExemption.newBuilder().setMemoryProof(proof));
-        return;
-      }
       for (Accepted other : reservations.values()) {
         if (Reservations.areConflicting(reservation, other.reservation.getReservation())) {
           sendExemption(
@@ -195,11 +188,38 @@ public final class Responder {
           return;
         }
       }
-      accepted = new Accepted(probed);
-      reservations.put(reservation, accepted);
+      checkMemory(host, probed);
+      return;
     }
     accepted.witnessHosts.put(context.getRoster().getDomainOf(host), host);
     sendRejections(accepted);
+  }
+
+  /** An exempted reservation is dropped, so that a later witness gets a current proof. */
+  private void checkMemory(int host, ProbedBatch probed) {
+    Reservation reservation = probed.getReservation().getReservation();
+    Accepted accepted = new Accepted(probed.getReservation());
+    accepted.witnessHosts.put(context.getRoster().getDomainOf(host), host);
+    reservations.put(reservation, accepted);
+    copy.findMemoryProof(
+        host,
+        reservation.getBatchDigest(),
+        probed.getBatch(),
+        proof -> {
+          if (!accepted.equals(reservations.get(reservation))) {
+            return;
+          }
+          if (proof.isEmpty()) {
+            accepted.batch = probed.getBatch();
+            startVote(reservation, accepted);
+          } else {
+            reservations.remove(reservation);
+            for (int witness : accepted.witnessHosts.values()) {
+              sendExemption(
+                  witness, reservation, VoteExemption.newBuilder().setMemoryProof(proof.get()));
+            }
+          }
+        });
   }
 
   private void startVote(Reservation reservation, Accepted accepted) {
