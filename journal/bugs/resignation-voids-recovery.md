@@ -12,6 +12,8 @@
 
 **Fix.** `RecoveryViews`, from protocol version 5. The command computes the limit by the rule that it applies to the present view. An entry names its host, so a hostile host cannot declare another's copy fenced. The log counts domains, so one domain's repeated returns count once.
 
+The first version also accepted the views after a restart of more than f domains, whose disks can predate their fences. `ServiceFaultTest.aChangeFromBeforeARestartOfMoreThanFDomainsIsRefusedAndLosesNoWrite` caught that, and such a change is refused again.
+
 **What remains.** Where q is at most f + 1 the limit is 0, unless operators pass `--trust-members`. A hostile domain that becomes a member with an unfenced id then still voids the change, because it cannot be told from a correct one that can sign.
 
 **Tests.** `RecoveryChangeTest.oneResignationVoidsNoSignedRecovery` was the expected failure, and is unchanged. `aLaterViewThatOrdersARequestNeedsFencedMembers` and `ReceiptHeightsTest.laterViewsMayHaveTooFewUnfencedMembersForAReceipt` have the limits.

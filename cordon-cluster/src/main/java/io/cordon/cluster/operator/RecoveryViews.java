@@ -27,6 +27,13 @@ record RecoveryViews(ClusterState state) {
 
   private void validateAbandonment(AbandonHeights action) throws InvalidMessageException {
     GroupState group = state.groups.get(action.getObject());
+    // That many domains can have returned with disks from before their fences.
+    long restartView = state.progress.getRestartView();
+    if (action.getExpectedView() < restartView && group.getView().getNumber() >= restartView) {
+      throw new InvalidMessageException(
+          "more than f domains have restarted since view %d of object %d, so it may have new receipts; run 'cordon service recover' again",
+          action.getExpectedView(), action.getObject());
+    }
     if (hasLaterRequest(group, action.getExpectedView())
         && (LostBatches.mayHaveEvictedSigner(group, action.getExpectedView() + 1)
             || countUnfencedDomains(group, action) > action.getMaxUnfencedCount())) {
