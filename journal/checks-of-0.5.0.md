@@ -44,6 +44,13 @@ From the `*CostTest`s, with a print statement added.
 | `ExclusionCostTest`: verifications | 98 | 90 |
 | `FaultCostTest`: calls a request | 1.695 | 1.693 |
 
+The counts of `RequestCostTest` were the same at f5ce0e1b. Deferring redundant calls (1538a836) then changed these, and the others by 2% or less:
+
+| | before | after |
+|---|---|---|
+| `RequestCostTest`: replica bytes; frames a request | 5,038; 3.51 | 5,043; 3.50 |
+| `BridgeCostTest`, first case: requests; frames a height; verifications | 2,793; 14.6; 12.6 | 3,033; 17.0; 11.8 |
+
 ## Testers
 
 | part | commit | extent | finds |
@@ -55,6 +62,23 @@ From the `*CostTest`s, with a print statement added.
 | The fixes of the change history and of holders | c961bd82 | A recorded history of 5,503 attempts on 7 domains, with its feed and no violation; an upgrade from 0.4.0; an import and a rise of f | 3: two gaps in the fixes, and one regression |
 | The fixes of restores, the log and the disk reserve | 51d44e37 | Backups, archives, indexes, cursors and receipts of the real 0.4.0; 1,065 requests through changes and stalls; nearly full disks | 2, of which one is a regression |
 | The fixes of jars and message bounds | 28c914b2, 51d44e37 | 37 JDK expressions before and after an upgrade from 0.4.0; two floods of 30 s that failed none of 1,331 requests | 5, of which one is a regression |
+| Recorded histories | 2d85d21e | Five runs with 70,176 receipts, two of them with 13 domains, and eleven recoveries; no violation | 2, both in the change history |
+| Operator's tools and connectors, from the release archive | 2d85d21e | Two runs with 17,376 requests, and the runbook's procedures | 4 |
+| One compromised host or client | 2d85d21e | Most handlers read; about 25 runs | 5 |
+| The fixes of removals, conflicts and standbys | e0a230ea | Those of recovery, evidence, witnesses and transfers were only read | 3 gaps |
+| The fixes of jars and the disk reserve | e0a230ea | 73 expressions across an upgrade from 0.4.0 | 3: two gaps, and one regression |
+| The fixes of restores, receipts and commands | bd668c95 | Files of the real 0.4.0; four exclusions and readmissions in 13 domains | 2 regressions |
+
+## Scripts, seeds and scenarios
+
+At 1538a836, once each, on virtual machines of four or eight cores that ran nothing else.
+
+| check | result |
+|---|---|
+| 93 of the finders' scripts for 0.4.0 | 88 passed unchanged. Two more passed once their jar declared revision 3, and one on the development machine, which had the classes that it compiles against. [One shows its bug](bugs/many-empty-replacements.md). One checker reported 68 violations: 8 were `already_cancelled`, which it does not know, and 60 were calls of a JavaScript verifier that lacked its library. |
+| Seeds 2,001 to 4,100 | All but 3,942 passed; see the [known issues](../docs/known-issues.md). Another model ran 630 more at three commits, and all passed. |
+| The 16 small fault scenarios | 14 passed, among them `overload-half-burst`. `overload` and `pauses-under-attack` failed. |
+| `bin/upgrade-trial` from 0.2.0, 0.3.0 and 0.4.0 | Passed, with longest outages of 16.4, 15.7 and 16.7 s |
 
 ## Earlier releases
 
@@ -62,4 +86,4 @@ At a0144b6e, with their real builds: `bin/upgrade-trial` passed from 0.2.0, 0.3.
 
 ## Not measured
 
-The 40-domain run and the counts precede the later fixes of the feed's time updates and of the history's readiness. Nothing ran on 400 hosts. There, three changes add connections after a restart of the whole cluster: each host asks every holder for its change history, polls other domains while it has no commit, and downloads the cluster state.
+The scenarios with 120 managers, the soaks and the attack matrix have not run with the fixes.
