@@ -29,6 +29,11 @@ their size beyond the proposer's share of the object's credit.
   The test is `theFirstRequestsSentToAllMembersDelayNoOtherClient`, an expected failure.
 - **Small requests sent to all members** raised another client's latency from 5 to 16 rounds. The minimum charge defers
   no client, because a correct client's hedges cause it too.
+- **A correct client's repeats beyond the 4,096 of `RecentRepeats`** are charged, and now defer it. A model sent 500 of
+  3 KB a second: about 1,800 of 18,200 requests failed, and 2,572 before this fix. But failures outlasted the repeats by
+  12 s instead of 6, and at 1,200 of 500 bytes a second, 1,178 failed where none had. The fix stays, because the charge
+  no longer hits other clients. `RepeatedRequestsTest.thousandsOfNewlySignedRepeatsAllGetReceipts` is the expected
+  failure; it passes with a table of 16,384, which only moves the threshold.
 - By reading: a host's `ReplayFilter` budget is common to its objects. A client that uses it up on one object can make
   the repeats of an otherwise idle object wait until they are refused.
 

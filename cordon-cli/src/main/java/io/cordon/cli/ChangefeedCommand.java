@@ -8,6 +8,7 @@ import io.cordon.client.changefeed.FeedCursor;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.operations.feed.ChangeDecoder;
 import io.cordon.operations.feed.ChangeOutput;
+import io.cordon.operations.feed.CursorLock;
 import io.cordon.operations.feed.FeedPrinter;
 import io.cordon.operations.feed.FeedStart;
 import io.cordon.protocol.ClusterIdentity;
@@ -86,7 +87,8 @@ final class ChangefeedCommand implements Callable<Integer> {
     clientNames.replaceAll(name -> name.strip().toLowerCase(Locale.ROOT));
     ChangeDecoder decoder = new ChangeDecoder(services.createCatalog(genesis.file));
 
-    try (CordonClient client = genesis.connectClient()) {
+    try (CursorLock _ = cursorFile == null ? null : new CursorLock(cursorFile);
+        CordonClient client = genesis.connectClient()) {
       RetriedCalls calls = followOptions.createCalls(this::printProgress);
       ClientKey key = keyOptions.loadKey(client, genesis, calls);
       FeedPrinter printer =

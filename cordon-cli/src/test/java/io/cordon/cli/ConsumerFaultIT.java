@@ -172,6 +172,24 @@ class ConsumerFaultIT {
   }
 
   @Test
+  void aCursorThatIsInUseIsRefused() throws Exception {
+    Path cursor = createCursor();
+    registerPrescriptions(1);
+    Process feed = startCommand("changefeed --follow --cursor " + cursor);
+    assertThat(feed.inputReader().readLine()).isNotNull();
+
+    for (Path path : List.of(cursor, Files.createSymbolicLink(directory.resolve("link"), cursor))) {
+      assertThat(
+              runCommand("changefeed --genesis %s --cursor %s", cluster.genesis, path)
+                  .assertExitCode(1)
+                  .error())
+          .contains("is using the cursor");
+    }
+    feed.destroyForcibly().waitFor();
+    assertThat(readChanges(cursor)).hasSize(1);
+  }
+
+  @Test
   void aLinkedCursorAdvancesItsTarget() throws Exception {
     Path cursor = createCursor();
     registerPrescriptions(2);

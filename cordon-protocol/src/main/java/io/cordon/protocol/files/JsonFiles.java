@@ -44,25 +44,28 @@ public final class JsonFiles {
    */
   public static void writeMessage(Path file, Message message, String permissions)
       throws IOException {
-    if (Files.isSymbolicLink(file)) {
-      Path target =
-          FileChecks.isPresent(file)
-              ? file.toRealPath()
-              : file.resolveSibling(Files.readSymbolicLink(file));
-      writeMessage(target, message, permissions);
-      return;
-    }
+    Path target = resolveTarget(file);
     Path directory =
-        DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+        DurableFiles.createDirectories(requireNonNull(target.toAbsolutePath().getParent()));
     Path temporaryFile = Files.createTempFile(directory, ".cordon", ".tmp");
     try {
       Files.writeString(temporaryFile, formatMessage(message));
       Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
       DurableFiles.syncPath(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncPath(directory);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+  }
+
+  /** Returns the file that a write to {@code file} replaces or creates, after symbolic links. */
+  public static Path resolveTarget(Path file) throws IOException {
+    if (!Files.isSymbolicLink(file)) {
+      return file;
+    }
+    return FileChecks.isPresent(file)
+        ? file.toRealPath()
+        : resolveTarget(file.resolveSibling(Files.readSymbolicLink(file)));
   }
 }
