@@ -68,6 +68,7 @@ The counts of `RequestCostTest` were the same at f5ce0e1b. Deferring redundant c
 | The fixes of removals, conflicts and standbys | e0a230ea | Those of recovery, evidence, witnesses and transfers were only read | 3 gaps |
 | The fixes of jars and the disk reserve | e0a230ea | 73 expressions across an upgrade from 0.4.0 | 3: two gaps, and one regression |
 | The fixes of restores, receipts and commands | bd668c95 | Files of the real 0.4.0; four exclusions and readmissions in 13 domains | 2 regressions |
+| The fixes of admission, budgets and downtimes | 87c4c121 | Four managers on a busy machine; the budget for batches was probably not reached | 1, which a fix made worse in part |
 
 ## Scripts, seeds and scenarios
 
@@ -86,4 +87,4 @@ At a0144b6e, with their real builds: `bin/upgrade-trial` passed from 0.2.0, 0.3.
 
 ## Not measured
 
-The scenarios with 120 managers, the soaks and the attack matrix have not run with the fixes.
+No tester has seen the corrections that followed the last four rows of testers. The scenarios with 120 managers, the soaks and the attack matrix have not run with the fixes.

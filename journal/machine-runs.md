@@ -221,6 +221,16 @@ stored as at 6d30442, without their ids, and on a version 1 genesis file. The la
 | Twelve trials, each with its read-back | 92e2b5cb | 41 | 297 |
 | 30 further machines of eight cores: 10,000 seeds, the small scenarios, the attack matrix | 92e2b5cb | 19 | 78 |
 
+## The fixes of 0.5.0
+
+[time-breakdown.md](time-breakdown.md) and [checks-of-0.5.0.md](checks-of-0.5.0.md) have the results.
+
+| use | machines | minutes | core-hours |
+|---|---|---|---|
+| The main job, `mixed` and a ramp | 409 | 18 | 154 |
+| Scripts, seeds, the small scenarios and upgrades | 61 | 9 | 42 |
+| The main job and a ramp, with two builds | 409 | 22 | 163 |
+
 ## Total
 
-All runs together used about 3,100 core-hours.
+All runs together used about 3,500 core-hours.

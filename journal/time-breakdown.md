@@ -71,6 +71,24 @@ A validator requests the interval at which its loop would be 70% busy, and [assu
 
 The cost of blocks falls with the rounds. Commits cost more in each second than before, in a sixth of the rounds: votes, snapshots and placement follow time and faults, not rounds. So slower rounds relieve little, and five of them take longer than a second.
 
+## After further fixes, and against 0.4.0
+
+A second set of machines ran 87c4c121 and 489c700d (0.4.0) in turn, once each. It was faster: the mean replica host lost 3% of its core to other tenants, not 7%. No trial had a violation.
+
+| | 87c4c121 | 0.4.0 |
+|---|---|---|
+| The main job: failed requests of 1.1 million; read back | None; all | None; all |
+| Median latency before the faults; p99 | 290; 538 ms | 303; 601 ms |
+| Lost domain: replaced; copies restored | 3.98; 13.7 s | 3.94; 27.6 s |
+| Liar replaced | 0.37 s | 0.23 s |
+| Managers' CPU time a request | 5.9 ms | 5.6 ms |
+| The ramp: first failure at; most receipts in a second | 39,400; 61,200 | 44,500; 58,900 |
+| Its failed requests of 2.7 million; correct hosts sanctioned | 85,450; one | 118,332; none |
+
+The time went to the same places. At 87c4c121, half of the hosts were ready after 14.4 s, 90% after 16.7 s and the last after 23.9 s. A request waited 196 ms for its order, 7 ms for its execution and 20 ms for signatures. Three quarters of the slowest 1% during the faults were sent in the second of the liar's exclusion. No start convicted a domain, in either build, so the first set's convictions and its lower capacity probably came from its machines.
+
+`time_breakdown.py` counts a move for balance as a new copy, and 87c4c121 starts moves during the trial. The table therefore has the report's time for the copies.
+
 ## What stands in the way
 
 | aim | measured | obstacle |
