@@ -164,3 +164,5 @@ A model that wrote none of these changes read every test, fixture, checker, scen
 | `ClusterQueriesTest` lists the pending exclusion | Justified: the old state had the alarm without its cause |
 | The test kit's `HistoryChecker` and model | Stricter: they check `already_cancelled`, which closes a row of the previous section |
 | `BoundsChecker`, the vectors, `scenarios/reference`, the removed `@ExpectedFailure`s and all others | As strict or stricter: new tables, versions, samples or signatures |
+
+Another model read this reviewer's own edits (5642643d), and found each at least as strict.

@@ -229,7 +229,7 @@ stored as at 6d30442, without their ids, and on a version 1 genesis file. The la
 |---|---|---|---|
 | The main job, `mixed` and a ramp | 409 | 18 | 154 |
 | Scripts, seeds, the small scenarios and upgrades | 61 | 9 | 42 |
-| The main job and a ramp, with two builds | 409 | 22 | 163 |
+| The main job and a ramp, with two builds | 409 | 23 | 167 |
 
 ## Total
 
