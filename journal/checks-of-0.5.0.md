@@ -30,6 +30,15 @@ A later pair of single runs failed 197 requests at 2d85d21e and 2 at 489c700d, w
 
 The latency follows the withheld time. Except in the first run, every failed request was sent within about a second of the lie, when the median latency doubles or triples. On [400 machines](time-breakdown.md), 2d85d21e failed none of 1.1 million.
 
+The same comparison at 9fd21854, after the changes of admission, again without a violation or a sanction:
+
+| | 489c700d (0.4.0) | 9fd21854 |
+|---|---|---|
+| Failed requests of 120,000 | 7,095; 368; 0 | 24; 0; 0 |
+| Median latency, ms | 1,358; 1,852; 537 | 1,284; 884; 590 |
+| Managers' CPU time a request, ms | 11.3; 10.5; 11.4 | 11.1; 11.2; 11.7 |
+| CPU time that the host withheld, s | 504; 473; 102 | 604; 306; 1 |
+
 ## The simulator's counts
 
 From the `*CostTest`s, with a print statement added.

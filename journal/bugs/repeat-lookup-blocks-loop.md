@@ -19,3 +19,5 @@ A voter with less than half of its reserve also looked up a batch's requests on 
 **Tests.** `aVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` was an expected failure. `aProbedVoterNearTheStateCapacityReadsNoPageOnTheEventLoop` also fails without the fix.
 
 **Cost.** Such a vote waits for one more job. If one peer has 3.5 MiB of batches waiting, or the queue is full, a batch counts as having no repeat.
+
+**A side effect.** The first fix also started every demanded vote as soon as its reservation arrived, on all hosts. `AvailabilityUnderAttackTest.withheldRepliesThatNeedEndorsersFailNoRequestAfterFifteenSeconds` then failed two requests, so such votes start with the next answers again. That test runs on saturated hosts and is marginal; why the earlier start failed it was not traced.

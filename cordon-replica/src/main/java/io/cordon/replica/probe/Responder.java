@@ -211,7 +211,6 @@ public final class Responder {
           }
           if (proof.isEmpty()) {
             accepted.batch = probed.getBatch();
-            startVote(reservation, accepted);
           } else {
             reservations.remove(reservation);
             for (int witness : accepted.witnessHosts.values()) {
