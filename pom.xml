@@ -56,6 +56,8 @@
     <checks.skip>false</checks.skip>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/target/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.cordon -XepOpt:NullAway:UnannotatedSubPackages=io.cordon.[a-z]+.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</errorprone.arguments>
     <test.heap.size>2g</test.heap.size>
+    <test.fork.count>1</test.fork.count>
+    <forkCount>${test.fork.count}</forkCount>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap.size} -XX:+UseSerialGC</test.jvm.options>
   </properties>
 
@@ -457,6 +459,8 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <!-- This order starts the longest classes, OperationsIT and ReleaseIT, early. -->
+          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <cordon.root>${maven.multiModuleProjectDirectory}</cordon.root>

@@ -17,6 +17,8 @@
   <properties>
     <!-- Several tests run simulations of many hosts in parallel. -->
     <test.heap.size>6g</test.heap.size>
+    <simulator.fork.count>1</simulator.fork.count>
+    <forkCount>${simulator.fork.count}</forkCount>
     <test.fixture.module>true</test.fixture.module>
   </properties>
 
