@@ -15,10 +15,23 @@ A model broke the first fix: a former standby preferred the state of its demotio
 `RollbackTest.aReplicaHostWithALostHistoryHaltsTheOtherHostsToo` was the expected failure, and now also names every standby. `replicaHostsHaltWithoutEvidenceIfAllStandbysAreRolledBack` required that the standbys keep running, and now requires that they halt. `aReplicaHostThatReturnsLateHaltsAtEachStart` starts them again with that host.
 
 **Both histories changed the membership.** A model found that no standby halted then, because each verified the proof against its own epoch of that number. `EpochChain.verifyOtherHistory` now branches at the first membership that differs, and reports carry all epochs. Retired keys could forge such a branch, so hosts of f + 1 domains that are still active must have attested it.
-`RollbackTest.aReplicaHostHaltsTheStandbysIfBothHistoriesChangedTheMembership` failed without the fix, and `CertificatesTest.anotherMembershipOfAKnownEpochNeedsActiveAttesters` tests the condition. The standbys still continue if their history has removed too many of those attesters, or if the lost history's epochs exceed 1 MiB.
+`RollbackTest.aReplicaHostHaltsTheStandbysIfBothHistoriesChangedTheMembership` failed without the fix, and `CertificatesTest.anotherMembershipOfAKnownEpochNeedsActiveAttesters` tests the condition.
 
-**What remains.** A lost history that ended before its first certificate, within about 2 s of the fork, halts only the returning host. So does a certificate with a hostile domain's invalid signature. Reports of f + 1 domains' hosts were not built, because one surviving host would not suffice.
+**The proof could be void, or absent.** A model found three more cases by reading, and tests reproduced each.
+
+| case | cause | fix | test that failed |
+|---|---|---|---|
+| A hostile domain's invalid attestation | The proof had the first f + 1 attestations, unverified | It waits for Q, of which f + 1 are valid. If attestations are withheld, it is the last verified snapshot's. | `HistoryProofTest.invalidAttestationsVoidNoProof` |
+| f has risen, or attesters were removed | The standby required the keys of the proof's own epoch, and had only f + 1 signatures to choose from | It also accepts attesters of f + 1 domains that are active now, whatever the epoch. That needs none of the lost history's epochs. | `aProofOutlastsAnIncreaseOfF`, `aProofOutlastsTheRemovalOfAttesters` |
+| No certificate yet | Only a proof was reported | The host always reports. Its standbys trust it, and their validator repeats the report each second for an hour. Reports and conflicts of f + 1 domains halt a standby. | `RollbackTest.hostsOfEnoughDomainsHaltTheStandbysWithoutACertificate` |
+
+Verifying each certificate on the validator was rejected on paper: it costs f + 1 checks for each checkpoint, and leaves no spare signature for the second case.
+The hour bounds the time in which f hostile domains can use one correct report to halt a cluster whose operators have accepted the loss. The report is in memory, so a restart of the domain's standbys ends it too.
+
+**What remains.** Hosts of at most f domains, without a certificate of the lost history, halt only themselves. Their reports raise `consensus_conflicting_domains` on every validator.
+Hostile domains can send the same messages, so no rule can halt on them. `RollbackTest.oneHostHaltsTheStandbysWithoutACertificate` is the expected failure.
+The same holds for a proof with valid, active attesters in at most f domains: after the removal of a third of the domains, a doubling of the cluster, or f invalid attestations and one such change.
 
 **Tests.** `RollbackTest.aReplicaHostThatReturnsLateHaltsAtEachStart` and `BackupWithoutValidatorTest.theHostSuppliesACertifiedClusterStateWithTheLastOperatorChange` failed without the fixes. Both of the finder's scripts pass.
 
-**Cost.** One unsynced record of about 50 bytes for each page with order entries, and about 16 bytes a page for each timeline. Each host downloads the cluster state after a start, an epoch or an operator change, and hourly. The data directory has three new tables, so an earlier release refuses it. After `--resume-after-state-loss`, a host that saw commits which the resumed log lacks now halts at every start, not only while it runs, and halts the standbys if it has a certificate of those commits. The proof costs one message part and one record of a few KB for each host and certificate, and a sync when the host becomes idle.
+**Cost.** One unsynced record of about 50 bytes for each page with order entries, and about 16 bytes a page for each timeline. Each host downloads the cluster state after a start, an epoch or an operator change, and hourly. The data directory has three new tables, so an earlier release refuses it. After `--resume-after-state-loss`, a host that saw commits which the resumed log lacks now halts at every start, not only while it runs, and halts the standbys if it has a certificate of those commits. The proof costs one message part and one record of a few KB for each host and certificate, and a sync when the host becomes idle. With Q attestations it leaves about one round later, and is about 900 bytes larger for 40 domains.

@@ -22,7 +22,7 @@ record FeedRouter(
     switch (message.getKindCase()) {
       case PAGE -> {
         stallMonitor.onPage(message.getPage());
-        feed.onPage(host, message.getPage(), standby::presentHistoryProof);
+        feed.onPage(host, message.getPage(), standby::reportConflict);
       }
       case STATE -> feed.onCertifiedState(message.getState());
       case HEARTBEAT -> standby.onHeartbeat(host, message.getHeartbeat());

@@ -22,6 +22,7 @@ import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -165,7 +166,7 @@ final class FeedSubscriber {
   }
 
   /** Calls {@code onConflict}, and halts, if {@code page} contradicts this host's history. */
-  void onPage(int sender, FeedPage page, Consumer<HistoryProof> onConflict) {
+  void onPage(int sender, FeedPage page, Consumer<Optional<HistoryProof>> onConflict) {
     boolean wasConfirmed = historyConfirmed;
     if (!tryAcceptHistory(page, onConflict)) {
       return;
@@ -182,8 +183,8 @@ final class FeedSubscriber {
     }
   }
 
-  /** After a conflict the host takes no page, and runs only until its proof has been sent. */
-  private boolean tryAcceptHistory(FeedPage page, Consumer<HistoryProof> onConflict) {
+  /** After a conflict the host takes no page, and runs only until its report has been sent. */
+  private boolean tryAcceptHistory(FeedPage page, Consumer<Optional<HistoryProof>> onConflict) {
     if (halting) {
       return false;
     }
@@ -194,7 +195,7 @@ final class FeedSubscriber {
     } catch (HistoryConflictException conflict) {
       halting = true;
       historyConfirmed = false;
-      onConflict.accept(position.findProof().orElseThrow(() -> conflict));
+      onConflict.accept(position.findProof());
       environment.schedule(
           HistoryProof.HALT_DELAY_MS,
           () -> {

@@ -48,6 +48,7 @@ import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -166,8 +167,8 @@ final class Standby implements LogApplication {
     }
   }
 
-  void presentHistoryProof(HistoryProof proof) {
-    log.presentHistoryProof(proof);
+  void reportConflict(Optional<HistoryProof> proof) {
+    log.reportConflict(proof.orElse(null));
   }
 
   void setDraining(boolean draining) {

@@ -7,6 +7,7 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CorroborationOrBuilder;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Verifies commit certificates. Of f + 1 attesting domains, one is correct and saw the commit. */
 public final class Certificates {
@@ -26,12 +27,40 @@ public final class Certificates {
           "certificate is of epoch %d, expected %d",
           certificate.getStatement().getEpoch(), roster.getEpoch());
     }
+    CommitCertificate minimal = selectAttestations(cluster, roster, certificate, roster::isStandby);
+    if (minimal.getAttestationsCount() <= roster.getMaxFaulty()) {
+      throw new InvalidMessageException(
+          "certificate of commit %d has %d valid attestations, expected %d",
+          certificate.getStatement().getCommitIndex(),
+          minimal.getAttestationsCount(),
+          roster.getMaxFaulty() + 1);
+    }
+    return minimal;
+  }
+
+  /**
+   * Returns whether active hosts of f + 1 domains of the current {@code roster} have attested
+   * {@code certificate}. One of them is correct, whatever the statement's epoch or history.
+   */
+  public static boolean isAttestedByActiveHosts(
+      ClusterIdentity cluster, Roster roster, CommitCertificate certificate) {
+    return selectAttestations(cluster, roster, certificate, roster::isActiveHost)
+            .getAttestationsCount()
+        > roster.getMaxFaulty();
+  }
+
+  /** Returns {@code certificate} with at most f + 1 valid attestations of distinct domains. */
+  private static CommitCertificate selectAttestations(
+      ClusterIdentity cluster,
+      Roster roster,
+      CommitCertificate certificate,
+      IntPredicate isAttester) {
     ByteString digest = MessageDigests.hashStatement(certificate.getStatement());
     CommitCertificate.Builder minimal = certificate.toBuilder().clearAttestations();
     BitSet triedDomains = new BitSet();
     for (Attestation attestation : certificate.getAttestationsList()) {
       int host = attestation.getHost();
-      if (!roster.isStandby(host) || triedDomains.get(roster.getDomainOf(host))) {
+      if (!isAttester.test(host) || triedDomains.get(roster.getDomainOf(host))) {
         continue;
       }
       triedDomains.set(roster.getDomainOf(host));
@@ -40,15 +69,11 @@ public final class Certificates {
           publicKey, Purpose.COMMIT_STATEMENT, digest, attestation.getSignature())) {
         minimal.addAttestations(attestation);
         if (minimal.getAttestationsCount() > roster.getMaxFaulty()) {
-          return minimal.build();
+          break;
         }
       }
     }
-    throw new InvalidMessageException(
-        "certificate of commit %d has %d valid attestations, expected %d",
-        certificate.getStatement().getCommitIndex(),
-        minimal.getAttestationsCount(),
-        roster.getMaxFaulty() + 1);
+    return minimal.build();
   }
 
   /**

@@ -62,7 +62,7 @@ public final class LogCheckpoint {
     return attestationsByDomain.containsKey(domain);
   }
 
-  int getAttestationCount() {
+  public int getAttestationCount() {
     return attestationsByDomain.size();
   }
 

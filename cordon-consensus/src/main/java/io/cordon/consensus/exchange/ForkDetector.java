@@ -9,9 +9,10 @@ import io.cordon.consensus.proto.HistoryConflict;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.Snapshot;
 import io.cordon.consensus.proto.SnapshotManifest;
+import io.cordon.protocol.Certificates;
+import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
@@ -24,18 +25,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the two branches of a forked log apart, and halts the host once the fork is certain: a
- * certified state contradicts its commits, or f + 1 domains are in conflict with it. Hostile
- * domains alone can cause neither. See {@link Timelines}.
+ * certified state contradicts its commits, or f + 1 domains are in conflict with it or have a host
+ * whose commits their feed contradicts. Hostile domains alone can cause neither. See {@link
+ * Timelines}.
  */
 public final class ForkDetector {
   /** A conflict lapses after this time, in which its domain gets one reply and one verification. */
   private static final int CONFLICT_LIFETIME_MS = 5_000;
 
+  /** The reporting host has halted, and those of other domains can return much later. */
+  private static final int OWN_FEED_CONFLICT_LIFETIME_MS = 3_600_000;
+
+  private static final int REPORT_INTERVAL_MS = 1_000;
   private static final int MAX_MANIFESTS = 2;
   private static final int MAX_EPOCH_CHANGE_BYTES = 1 << 20;
 
   private static final class Conflict {
     private final long startMs;
+    private boolean attestersChecked;
     private boolean verified;
 
     private Conflict(long startMs) {
@@ -43,13 +50,19 @@ public final class ForkDetector {
     }
   }
 
+  private final ClusterIdentity cluster;
+  private final int ownDomain;
   private final Environment environment;
   private final LocalLog log;
   private final Peers peers;
   private final Map<Integer, Conflict> conflictsByDomain = new TreeMap<>();
+  private final Map<Integer, Long> feedConflictEndTimesMs = new TreeMap<>();
+  private long nextReportTimeMs = Long.MIN_VALUE;
   private boolean halting;
 
   public ForkDetector(HostContext context, LocalLog log, Peers peers) {
+    this.cluster = context.cluster();
+    this.ownDomain = context.domain();
     this.environment = context.environment();
     this.log = log;
     this.peers = peers;
@@ -58,18 +71,25 @@ public final class ForkDetector {
         .registerGauge(
             "consensus_conflicting_domains",
             "Domains that claim another history than this host's",
-            conflictsByDomain::size);
+            () -> listConflictingDomains().size());
   }
 
   public boolean isHalting() {
     return halting;
   }
 
-  public void onTick() {
+  public void onTick(boolean isValidator) {
     long nowMs = environment.getMonotonicTimeMs();
     conflictsByDomain
         .values()
         .removeIf(conflict -> nowMs - conflict.startMs >= CONFLICT_LIFETIME_MS);
+    feedConflictEndTimesMs.values().removeIf(endTimeMs -> nowMs >= endTimeMs);
+    if (isValidator && feedConflictEndTimesMs.containsKey(ownDomain) && nowMs >= nextReportTimeMs) {
+      nextReportTimeMs = nowMs + REPORT_INTERVAL_MS;
+      peers.sendToValidators(
+          ConsensusMessage.newBuilder()
+              .setHistoryConflict(HistoryConflict.newBuilder().setFeedConflict(true)));
+    }
   }
 
   /** Returns whether the message has a position or an unverified state of another history. */
@@ -96,23 +116,63 @@ public final class ForkDetector {
           Channel.CONSENSUS,
           createReport(List.of(), selectChanges(log.getChain(), commonEpoch)));
     }
-    Roster roster = log.getChain().getRoster();
-    conflictsByDomain.keySet().retainAll(roster.getActiveDomains());
+    if (message.getHistoryConflict().getFeedConflict()) {
+      recordFeedConflict(domain);
+    }
     List<EpochChange> changes = message.getHistoryConflict().getEpochChangesList();
-    if (!conflict.verified
-        && findContradictingManifest(message) instanceof SnapshotManifest manifest
-        && (log.isCoveredByChain(manifest.getState()) || !changes.isEmpty())) {
-      conflict.verified = true;
-      // These epochs are of the other history, so the log must not adopt them.
-      EpochChain chain = log.getChain().verifyOtherHistory(changes);
-      haltHost(
-          log.describeConflict(manifest.getState()),
-          List.of(SnapshotDownload.verifyManifest(chain, manifest)),
-          selectChanges(chain, commonEpoch));
-    } else if (conflictsByDomain.size() > roster.getMaxFaulty()) {
+    if (findContradictingManifest(message) instanceof SnapshotManifest manifest) {
+      if (!conflict.attestersChecked) {
+        conflict.attestersChecked = true;
+        SnapshotDownload.checkState(manifest);
+        if (Certificates.isAttestedByActiveHosts(
+            cluster, log.getChain().getRoster(), manifest.getCertificate())) {
+          haltHost(
+              log.describeConflict(manifest.getState()),
+              List.of(manifest),
+              selectChanges(log.getChain(), commonEpoch));
+          return;
+        }
+      }
+      if (!conflict.verified && (log.isCoveredByChain(manifest.getState()) || !changes.isEmpty())) {
+        conflict.verified = true;
+        // These epochs are of the other history, so the log must not adopt them.
+        EpochChain chain = log.getChain().verifyOtherHistory(changes);
+        haltHost(
+            log.describeConflict(manifest.getState()),
+            List.of(SnapshotDownload.verifyManifest(chain, manifest)),
+            selectChanges(chain, commonEpoch));
+        return;
+      }
+    }
+    checkConflictCount(commonEpoch);
+  }
+
+  /** Handles a report of a feed conflict in {@code domain} that proves nothing by itself. */
+  public void onFeedConflict(int domain) {
+    recordFeedConflict(domain);
+    checkConflictCount(log.getProgress().getEpoch());
+  }
+
+  /** A report of this domain is trusted, and {@link #onTick} repeats it to the other domains. */
+  private void recordFeedConflict(int domain) {
+    long lifetimeMs = domain == ownDomain ? OWN_FEED_CONFLICT_LIFETIME_MS : CONFLICT_LIFETIME_MS;
+    feedConflictEndTimesMs.put(domain, environment.getMonotonicTimeMs() + lifetimeMs);
+  }
+
+  private List<Integer> listConflictingDomains() {
+    return log.getChain().getRoster().getActiveDomains().stream()
+        .filter(
+            domain ->
+                conflictsByDomain.containsKey(domain) || feedConflictEndTimesMs.containsKey(domain))
+        .toList();
+  }
+
+  private void checkConflictCount(long commonEpoch) {
+    List<Integer> domains = listConflictingDomains();
+    if (domains.size() > log.getChain().getRoster().getMaxFaulty()) {
       haltHost(
           "the history of domains %s contradicts this host's commit %d"
-              .formatted(conflictsByDomain.keySet(), log.getProgress().getCommitIndex()),
+              .formatted(domains, log.getProgress().getCommitIndex()),
           List.of(),
           selectChanges(log.getChain(), commonEpoch));
     }
@@ -126,19 +186,11 @@ public final class ForkDetector {
         List.of());
   }
 
-  /** The standbys halt only if {@code manifest} contradicts them, and then forward it. */
-  public void presentManifest(SnapshotManifest manifest) {
-    EpochChain chain = log.getChain();
-    try {
-      SnapshotManifest minimal =
-          manifest.toBuilder()
-              .setCertificate(chain.minimizeCertificate(manifest.getCertificate()))
-              .build();
-      peers.sendToOwnStandbys(
-          Channel.CONSENSUS, createReport(List.of(minimal), chain.getChangesAfter(0)));
-    } catch (InvalidMessageException _) {
-      // Hostile domains can attest with invalid signatures. Only this host halts then.
-    }
+  /** A standby halts at once if one of {@code manifests} contradicts it, and then forwards that. */
+  public void reportFeedConflict(List<SnapshotManifest> manifests) {
+    ConsensusMessage.Builder report = createReport(manifests, log.getChain().getChanges());
+    report.getHistoryConflictBuilder().setFeedConflict(true);
+    peers.sendToOwnStandbys(Channel.CONSENSUS, report);
   }
 
   private @Nullable SnapshotManifest findContradictingManifest(ConsensusMessage message) {
@@ -154,8 +206,13 @@ public final class ForkDetector {
   private void haltHost(
       String reason, List<SnapshotManifest> otherManifests, List<EpochChange> changes) {
     halting = true;
-    peers.sendToValidators(createReport(otherManifests, changes));
-    peers.sendToOwnStandbys(Channel.CONSENSUS, createReport(otherManifests, changes));
+    ConsensusMessage.Builder report = createReport(otherManifests, changes);
+    // This host sends no periodic report any more, and the others may still need its domain's.
+    report
+        .getHistoryConflictBuilder()
+        .setFeedConflict(feedConflictEndTimesMs.containsKey(ownDomain));
+    peers.sendToValidators(report);
+    peers.sendToOwnStandbys(Channel.CONSENSUS, report);
     environment.schedule(
         HistoryProof.HALT_DELAY_MS,
         () -> {

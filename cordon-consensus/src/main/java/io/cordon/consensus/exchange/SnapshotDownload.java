@@ -35,6 +35,13 @@ final class SnapshotDownload {
   static SnapshotManifest verifyManifest(EpochChain chain, SnapshotManifest manifest)
       throws InvalidMessageException {
     CommitCertificate certificate = chain.minimizeCertificate(manifest.getCertificate());
+    checkState(manifest);
+    return manifest.toBuilder().setCertificate(certificate).build();
+  }
+
+  /** Checks that the certificate of {@code manifest}, verified or not, names its state. */
+  static void checkState(SnapshotManifest manifest) throws InvalidMessageException {
+    CommitCertificate certificate = manifest.getCertificate();
     if (!Digests.computeDigest(Purpose.CONSENSUS_STATE, manifest.getState())
         .equals(certificate.getStatement().getConsensusDigest())) {
       throw new InvalidMessageException("consensus state does not match its certificate");
@@ -45,7 +52,6 @@ final class SnapshotDownload {
           "consensus state is of epoch %d, but its certificate is of epoch %d",
           manifest.getState().getEpoch(), certificate.getStatement().getEpoch());
     }
-    return manifest.toBuilder().setCertificate(certificate).build();
   }
 
   ChunkRequest createRequest() {

@@ -7,12 +7,14 @@ import io.cordon.consensus.HistoryProof;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.TimelinePosition;
 import io.cordon.consensus.commit.Committer;
+import io.cordon.consensus.commit.LogCheckpoint;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.dag.Dag;
 import io.cordon.consensus.exchange.Peers;
 import io.cordon.consensus.intake.BlockSource;
 import io.cordon.consensus.log.LocalLog;
 import io.cordon.consensus.proto.Progress;
+import io.cordon.consensus.proto.Snapshot;
 import io.cordon.consensus.proto.SnapshotManifest;
 import io.cordon.consensus.validator.ColdStart;
 import io.cordon.consensus.validator.RoundInterval;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One host's part in the consensus log. On a standby it applies every commit to the application,
@@ -147,18 +150,30 @@ public final class ConsensusLog {
     return committer.getTimelines().listPositions(committer.getCommitIndex());
   }
 
-  /** Returns the proof of the latest certified commit of the current epoch. */
+  /**
+   * Returns the proof of a recent commit. Of Q unverified attestations, f + 1 are valid. While the
+   * latest certified checkpoint has fewer, the proof is that of an earlier, verified snapshot.
+   */
   public Optional<HistoryProof> findHistoryProof() {
-    return Optional.ofNullable(log.getCurrent().certifier.getCertified())
+    LogCheckpoint certified = log.getCurrent().certifier.getCertified();
+    long certifiedIndex = certified == null ? Long.MAX_VALUE : certified.state.getCommitIndex();
+    if (certified != null && certified.getAttestationCount() >= getDag().getRoster().getQuorum()) {
+      return Optional.of(new HistoryProof(certifiedIndex, certified.encodeManifest()));
+    }
+    return Optional.ofNullable(log.getSnapshot())
+        .map(Snapshot::getManifest)
+        .filter(manifest -> manifest.getState().getCommitIndex() < certifiedIndex)
         .map(
-            checkpoint ->
-                new HistoryProof(checkpoint.state.getCommitIndex(), checkpoint.encodeManifest()));
+            manifest ->
+                new HistoryProof(manifest.getState().getCommitIndex(), manifest.toByteString()));
   }
 
-  /** Sends a proof of a history that the feed contradicts to this domain's standbys. */
-  public void presentHistoryProof(HistoryProof proof) {
-    handler.forkDetector.presentManifest(
-        Messages.parseTrusted(SnapshotManifest.parser(), proof.encoding()));
+  /** Tells this domain's standbys that the feed contradicts the commits that this host has seen. */
+  public void reportConflict(@Nullable HistoryProof proof) {
+    handler.forkDetector.reportFeedConflict(
+        proof == null
+            ? List.of()
+            : List.of(Messages.parseTrusted(SnapshotManifest.parser(), proof.encoding())));
   }
 
   /** Returns whether this validator waits for the other domains to confirm its stored commits. */

@@ -84,7 +84,7 @@ final class MessageHandler {
     long nowMs = context.environment().getMonotonicTimeMs();
     log.getCurrent().intake.discardExpired(nowMs);
     server.discardExpiredTransfers();
-    forkDetector.onTick();
+    forkDetector.onTick(failover.getValidator() != null);
     if (isWritable()) {
       catchUp.onTick();
       fetcher.scheduleRequests();
@@ -155,6 +155,8 @@ final class MessageHandler {
         // It has nothing that contradicts this host, or the fork detector would have taken it.
         if (domain == context.domain() && message.getHistoryConflict().getHalting()) {
           forkDetector.onOwnStandbyHalting(host);
+        } else if (message.getHistoryConflict().getFeedConflict()) {
+          forkDetector.onFeedConflict(domain);
         }
       }
       case COLD_START_QUERY -> {

@@ -14,12 +14,15 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.proto.BlockHeader;
+import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /** Misbehaviour that is applied to the messages of an otherwise correct domain. */
 public final class Behaviors {
@@ -69,6 +72,24 @@ public final class Behaviors {
       }
       cluster.injectMessage(sender, receiver, channel, edited.build().toByteString());
     };
+  }
+
+  /** Returns a context whose signatures of commit statements are invalid. */
+  static HostContext invalidateAttestations(HostContext context) {
+    ByteString clusterId = context.cluster().getClusterId();
+    UnaryOperator<byte[]> signingFunction =
+        bytes -> {
+          ByteString digest =
+              ByteString.copyFrom(bytes).substring(bytes.length - Digests.DIGEST_BYTES);
+          // The log signs nothing but blocks and statements.
+          return context.signer().signDigest(Purpose.BLOCK, digest).toByteArray();
+        };
+    return new HostContext(
+        context.cluster(),
+        context.host(),
+        context.domain(),
+        new Signer(clusterId, signingFunction),
+        context.environment());
   }
 
   /** Returns an edited copy of {@code block} with a valid signature of the same host. */

@@ -41,6 +41,12 @@ public final class LogCluster {
   /** Hosts whose snapshots differ from the others', like those of a build with other rules. */
   final Set<Integer> divergentHosts = new HashSet<>();
 
+  /** Hosts that sign their blocks correctly, and their attestations invalidly. */
+  final Set<Integer> invalidAttesters = new HashSet<>();
+
+  /** Hosts that omit the periodic checkpoints, and so attest none of them. */
+  final Set<Integer> withholdingAttesters = new HashSet<>();
+
   /** If set, it carries the messages between correct domains. */
   @Nullable LinkRates links;
 
@@ -83,7 +89,15 @@ public final class LogCluster {
   }
 
   public void startHost(int host) {
-    simulation.getHost(host).start(context -> new TestHost(context, this));
+    simulation
+        .getHost(host)
+        .start(
+            context ->
+                new TestHost(
+                    invalidAttesters.contains(host)
+                        ? Behaviors.invalidateAttestations(context)
+                        : context,
+                    this));
   }
 
   void setBehavior(int domain, Behavior behavior) {

@@ -118,7 +118,8 @@ final class TestHost implements EventHandler, LogApplication {
         cluster.checkpointsEnabled
             && commit.logTimeMs() >= checkpointTimeMs + CHECKPOINT_INTERVAL_MS;
     checkpointTimeMs = checkpoint ? commit.logTimeMs() : checkpointTimeMs;
-    return new CommitOutcome(checkpoint, next);
+    return new CommitOutcome(
+        checkpoint && !cluster.withholdingAttesters.contains(context.host()), next);
   }
 
   @Override

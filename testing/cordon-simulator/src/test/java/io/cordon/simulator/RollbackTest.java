@@ -10,6 +10,7 @@ import io.cordon.evidence.EvidenceVerifier;
 import io.cordon.evidence.proto.RelayMessage;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.HostFailureException;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -153,6 +154,45 @@ class RollbackTest {
         .as("halted hosts")
         .hasSizeGreaterThan(1)
         .contains(0, 2, 4, 6, 8, 10, 12);
+  }
+
+  /** Hosts 1, 3 and 5 are of f + 1 domains, and have no certificate of the lost writes. */
+  @Test
+  void hostsOfEnoughDomainsHaltTheStandbysWithoutACertificate() {
+    for (SimulatedHost survivor : loseUncertifiedWrites(List.of(1, 3, 5))) {
+      assertThat(haltedHosts).as("halted standbys").allMatch(host -> host % 2 == 1);
+      startHosts(List.of(survivor), false);
+      runForMs(10_000);
+    }
+    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10, 12);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Without a certificate, one host's report resembles that of a hostile host",
+      messagePattern = "halted standbys")
+  void oneHostHaltsTheStandbysWithoutACertificate() {
+    startHosts(loseUncertifiedWrites(List.of(1)), false);
+    runForMs(10_000);
+    assertThat(haltedHosts).contains(1);
+    assertThat(haltedHosts).as("halted standbys").contains(0, 2, 4, 6, 8, 10, 12);
+  }
+
+  /** Rolls back three writes on all other hosts, and returns the stopped survivors. */
+  private List<SimulatedHost> loseUncertifiedWrites(List<Integer> survivorIndexes) {
+    createCluster(2);
+    List<SimulatedHost> hosts = cluster.getHosts();
+    List<SimulatedHost> survivors = survivorIndexes.stream().map(hosts::get).toList();
+    List<SimulatedHost> others = hosts.stream().filter(host -> !survivors.contains(host)).toList();
+    startHosts(hosts, false);
+    sendRequests(3);
+    List<SimulatedHost.DiskImage> images = hosts.stream().map(SimulatedHost::copyDisk).toList();
+    sendRequests(3);
+    hosts.forEach(SimulatedHost::crash);
+    others.forEach(host -> host.restoreDisk(images.get(host.getIndex())));
+    startHosts(others, false);
+    runForMs(5_000);
+    return survivors;
   }
 
   /** Rolls back all hosts but one, and runs until they have pruned the heights of the fork. */
