@@ -22,7 +22,7 @@ final class FeedSimulation {
   private boolean killsConsumer = true;
 
   FeedSimulation(Scenario scenario, TraceOptions traceOptions) {
-    simulation = new Simulation(scenario, traceOptions);
+    simulation = ExtendedSimulation.createSimulation(scenario, traceOptions);
     objectCount = scenario.cluster().getIdentity().getObjectCount();
   }
 

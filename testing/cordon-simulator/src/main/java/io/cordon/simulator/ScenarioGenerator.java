@@ -55,7 +55,7 @@ public final class ScenarioGenerator {
     boolean faultFree = random.nextInt(40) == 0;
     List<FaultKind> faultKinds =
         RandomChoices.drawSubset(
-            random, List.of(FaultKind.values()), faultFree ? 0 : random.nextInt(1, 7));
+            random, FaultKind.BASIC_KINDS, faultFree ? 0 : random.nextInt(1, 7));
     int compromisedCount =
         faultFree || behaviors.isEmpty() || random.nextInt(4) != 0
             ? 0

@@ -102,7 +102,7 @@ public final class Simulation {
             Behaviors.getNames().stream()
                 .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
                 .toList());
-    RunResult result = new Simulation(scenario, traceOptions).runScenario();
+    RunResult result = ExtendedSimulation.createSimulation(scenario, traceOptions).runScenario();
     return result.failure() == null && seed % SEEDS_PER_DURABILITY_RUN == 0
         ? result.appendResult(new DurabilitySimulation(seed, traceOptions).runScenario())
         : result;
@@ -176,6 +176,7 @@ public final class Simulation {
     workload.readBackWrites();
     waitForReads("reading back");
     waitForPlacement();
+    waitForCopies();
     waitForChangeHistory(/* allowsLoss= */ false);
     monitor.checkFinalState();
     Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
@@ -186,6 +187,12 @@ public final class Simulation {
         !scenario.isFaultFree() || sumExcessTrafficUs() == 0,
         "correct hosts sent %d us of traffic above their allowances",
         sumExcessTrafficUs());
+  }
+
+  /** Traces a limit that lasts for the whole run, and counts the run as {@code limits.<name>}. */
+  void recordLimit(String name, long value) {
+    trace.printLine("limit " + name + ": " + value);
+    counts.put("limits." + name, 1L);
   }
 
   /** From now on every replacement must meet its deadline. */
@@ -250,6 +257,14 @@ public final class Simulation {
           2 * PROGRESS_TIMEOUT_MS,
           "the placement converged");
     }
+  }
+
+  void waitForCopies() {
+    waitUntilResolved(
+        Invariant.COPIES_RESTORED,
+        monitor.getRecoveryChecker()::findCopyProblem,
+        2 * PROGRESS_TIMEOUT_MS,
+        "the checkpoints settled");
   }
 
   void waitForChangeHistory(boolean allowsLoss) {

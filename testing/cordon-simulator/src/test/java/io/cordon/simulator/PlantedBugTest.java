@@ -52,6 +52,46 @@ class PlantedBugTest {
     }
   }
 
+  /** Runs a seed with lost disks in a cluster whose checkpoints settle without its learners. */
+  public static final class LearnerSeedRunner implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      TestCluster cluster =
+          TestCluster.newBuilder()
+              .setDomains(7, 1)
+              .setObjects(1, 6)
+              .setParameters(
+                  Limits.DEFAULT_PARAMETERS.toBuilder()
+                      .setRoundIntervalMs(150)
+                      .setIdleRoundIntervalMs(200)
+                      .setPurgatoryMs(1_000)
+                      .build())
+              .build();
+      Scenario scenario =
+          new Scenario(
+              seed,
+              cluster,
+              2,
+              List.of(FaultKind.EMPTY_DISK),
+              3_000,
+              1_000,
+              List.of(),
+              List.of(),
+              false);
+      CoreLogging.disableLogging();
+      return new Simulation(scenario, TraceOptions.SILENT).runScenario().getFailureKind();
+    }
+  }
+
+  @Test
+  void detectsALearnerThatIsNeverRebuilt() throws ReflectiveOperationException {
+    assertDetected(
+        new LearnerSeedRunner(),
+        patchResult(
+            "cluster.placement.HostSelector", "hasSpareCapacity", code -> code.pop().iconst_0()),
+        Invariant.COPIES_RESTORED);
+  }
+
   @Test
   void detectsAGroupQuorumOneTooSmall() throws ReflectiveOperationException {
     assertDetected(
@@ -105,11 +145,17 @@ class PlantedBugTest {
 
   private static void assertDetected(Patch patch, Invariant... expected)
       throws ReflectiveOperationException {
+    assertDetected(new SeedRunner(), patch, expected);
+  }
+
+  private static void assertDetected(
+      LongFunction<String> unpatchedRunner, Patch patch, Invariant... expected)
+      throws ReflectiveOperationException {
     @SuppressWarnings("unchecked")
     LongFunction<String> runner =
         (LongFunction<String>)
             new PatchingClassLoader(patch)
-                .loadClass(SeedRunner.class.getName())
+                .loadClass(unpatchedRunner.getClass().getName())
                 .getConstructor()
                 .newInstance();
     List<String> expectedKinds = Arrays.stream(expected).map(Invariant::name).toList();
@@ -120,6 +166,6 @@ class PlantedBugTest {
     System.out.printf(
         "%s.%s: first detected by seed %d%n", patch.className(), patch.methodName(), seed);
     assertThat(seed).as("first seed that reports %s", expectedKinds).isLessThanOrEqualTo(MAX_SEED);
-    assertThat(new SeedRunner().apply(seed)).as("seed %d without the patch", seed).isEmpty();
+    assertThat(unpatchedRunner.apply(seed)).as("seed %d without the patch", seed).isEmpty();
   }
 }

@@ -11,26 +11,44 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class SimulationTest {
   private static final int FIXED_SEED_COUNT = 120;
+  private static final int EXTENDED_SEED_COUNT = 10;
 
   @Test
   void fixedSeedsPassAndExerciseEveryFaultKind() {
-    StringWriter output = new StringWriter();
-    int exitCode =
-        SimulatorCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .execute("run", "--seeds", Integer.toString(FIXED_SEED_COUNT), "--threads", "4");
-    assertThat(exitCode).as(output.toString()).isZero();
-    for (FaultKind kind : FaultKind.values()) {
-      assertThat(output.toString()).contains("faults." + kind.name().toLowerCase(Locale.ROOT));
-    }
-    assertThat(output.toString()).contains("view_change", "purgatory_change", "membership_change");
-    assertThat(output.toString())
+    String output = runSeeds(1, FIXED_SEED_COUNT, FaultKind.BASIC_KINDS);
+    assertThat(output).contains("view_change", "purgatory_change", "membership_change");
+    assertThat(output)
         .contains("faults.changes_during_outage", "faults.crash_after_join", "faults.one_survivor");
+  }
+
+  @Test
+  void extendedSeedsPassAndEachOfTheirFaultsTakesEffect() {
+    String output =
+        runSeeds(ExtendedSimulation.FIRST_SEED, EXTENDED_SEED_COUNT, FaultKind.EXTENDED_KINDS);
+    for (String name :
+        List.of(
+            "effects.writes_without_space",
+            "effects.hosts_below_reserve",
+            "effects.saturated_link_ms",
+            "effects.failed_reads",
+            "effects.crashes_in_cold_start",
+            "limits.disk_bytes",
+            "limits.large_states",
+            "limits.link_bytes_per_second")) {
+      assertThat(output).containsPattern(name + " +[1-9]");
+    }
+  }
+
+  @Test
+  void everyFaultKindIsBasicOrExtended() {
+    assertThat(Stream.concat(FaultKind.BASIC_KINDS.stream(), FaultKind.EXTENDED_KINDS.stream()))
+        .containsExactly(FaultKind.values());
   }
 
   @Test
@@ -63,6 +81,20 @@ class SimulationTest {
     CommandLine command = SimulatorCommand.createCommandLine().setErr(new PrintWriter(errors));
     assertThat(command.execute("run", "--seeds", "0")).isEqualTo(2);
     assertThat(errors.toString()).contains("--seeds 0");
+  }
+
+  /** Returns the summary, which must show that all seeds passed and drew {@code expectedKinds}. */
+  private static String runSeeds(long firstSeed, int seedCount, List<FaultKind> expectedKinds) {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        SimulatorCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .execute("run", "--first-seed=" + firstSeed, "--seeds=" + seedCount, "--threads=4");
+    assertThat(exitCode).as(output.toString()).isZero();
+    for (FaultKind kind : expectedKinds) {
+      assertThat(output.toString()).contains("faults." + kind.name().toLowerCase(Locale.ROOT));
+    }
+    return output.toString();
   }
 
   private static RunResult runWithTrace(long seed, List<String> lines) {

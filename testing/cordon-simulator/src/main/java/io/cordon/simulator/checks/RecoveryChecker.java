@@ -5,10 +5,13 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.node.Node;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CompleteLearner;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
@@ -17,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks whether the cluster has recovered, and whether each replacement meets its deadline. */
@@ -150,6 +154,61 @@ public final class RecoveryChecker {
     return settledHeight >= height
         ? null
         : "object %d has settled height %d, expected %d".formatted(object, settledHeight, height);
+  }
+
+  /**
+   * Returns null if every member and learner in a correct domain is complete and has executed its
+   * object's head, and each object has its copy count as far as correct hosts can take learners.
+   */
+  public @Nullable String findCopyProblem() {
+    for (int object = 0; object < identity.getObjectCount(); object++) {
+      Group group = state.getGroup(object);
+      List<Member> copies =
+          Stream.concat(
+                  group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+              .toList();
+      for (Member copy : copies) {
+        if (correctDomain.test(copy.getDomain()) && !isComplete(group, copy)) {
+          return "replica %d of object %d on host %d is incomplete or behind"
+              .formatted(copy.getReplicaId(), object, copy.getHost());
+        }
+      }
+      int expectedCount =
+          Copies.getCopyCount(
+              identity.getParameters(), state.getRoster(), group.getView().getReplicaCount());
+      for (SimulatedHost host : cluster.getHosts()) {
+        if (copies.size() < expectedCount
+            && canTakeLearner(host)
+            && copies.stream().noneMatch(copy -> copy.getDomain() == host.getDomain())) {
+          return "object %d has %d of %d copies, although host %d can take one"
+              .formatted(object, copies.size(), expectedCount, host.getIndex());
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isComplete(Group group, Member copy) {
+    SimulatedHost host = cluster.getHost(copy.getHost());
+    long headHeight = state.getHead(group.getView().getObject()).getHeight();
+    return (group.getView().getMembersList().contains(copy)
+            || (Views.findCompleteLearner(group, copy.getReplicaId())
+                    instanceof CompleteLearner learner
+                && !learner.getExpired()))
+        && host.isRunning()
+        && host.getHandler(Node.class).getStatus().getReplicasList().stream()
+            .anyMatch(
+                status ->
+                    status.getReplicaId() == copy.getReplicaId()
+                        && status.getExecutedHeight() >= headHeight);
+  }
+
+  /** A learner leaves the capacity for one member free. */
+  private boolean canTakeLearner(SimulatedHost host) {
+    return isAvailable(host)
+        && !Placement.isDedicatedStandby(state.getRoster(), host.getIndex())
+        && ManagementChecker.countReplicas(identity, state, host.getIndex()) + 1
+            < state.getRoster().getHost(host.getIndex()).getCapacity();
   }
 
   /**

@@ -36,6 +36,7 @@ public final class FaultInjector {
   private final FaultBudget budget;
   private final HostFaults hostFaults;
   private final NetworkFaults networkFaults;
+  private final ResourceFaults resourceFaults;
   private final OperatorChanges operatorChanges;
   private final Supplier<LocalClusterState> clusterState;
   private final Consumer<String> trace;
@@ -60,6 +61,7 @@ public final class FaultInjector {
     budget = new FaultBudget(cluster.getTestCluster().getGenesis(), compromisedDomains);
     hostFaults = new HostFaults(cluster, random, budget);
     networkFaults = new NetworkFaults(cluster, random);
+    resourceFaults = new ResourceFaults(cluster, random, this::countEffect);
     operatorChanges = new OperatorChanges(cluster, random, budget);
     hostFaults.copyDisks();
   }
@@ -139,9 +141,17 @@ public final class FaultInjector {
     return budget.hasLostState(domain);
   }
 
-  /** Returns the number of faults of each kind, named {@code faults.<kind>}. */
+  public ResourceFaults getResourceFaults() {
+    return resourceFaults;
+  }
+
+  /** Returns the counts named {@code faults.<kind>} and {@code effects.<name>}. */
   public Map<String, Long> getFaultCounts() {
     return Collections.unmodifiableMap(faultCounts);
+  }
+
+  private void countEffect(String name, long count) {
+    faultCounts.merge("effects." + name, count, Long::sum);
   }
 
   private void scheduleFault(long meanGapMs) {
@@ -171,6 +181,11 @@ public final class FaultInjector {
           case LOSSY_NETWORK -> networkFaults.startLossyNetwork();
           case CLOCK_SKEW -> hostFaults.startClockSkew(hosts);
           case OPERATOR_CHANGE -> operatorChanges.sendChange(clusterState.get());
+          case LOW_DISK -> resourceFaults.startLowDisk(hosts);
+          case SLOW_LINK -> resourceFaults.startSlowLink(hosts);
+          case READ_ERRORS -> resourceFaults.startReadErrors(hosts);
+          case CRASH_IN_COLD_START ->
+              new ColdStartCrashes(cluster, random, this::countEffect).startCrashes(hosts);
         };
     long durationMs =
         random.nextInt(3) == 0
