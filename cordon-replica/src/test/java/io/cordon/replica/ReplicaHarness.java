@@ -67,6 +67,9 @@ public final class ReplicaHarness {
   /** Each of these hosts computes one wrong result, as a service with an empty cache can. */
   final Set<Integer> coldHosts = new HashSet<>();
 
+  /** The feed of each of these hosts replays stored commits, as after a restart. */
+  final Set<Integer> unconfirmedHosts = new HashSet<>();
+
   long stateMemoryBytesAtStart = Long.MAX_VALUE;
   boolean serviceInstalledAtStart = true;
   final List<Accusation> accusations = new ArrayList<>();
@@ -313,6 +316,11 @@ public final class ReplicaHarness {
     @Override
     public void submitPayload(Payload payload) {
       log.submitPayload(host, payload);
+    }
+
+    @Override
+    public boolean isHistoryConfirmed() {
+      return !unconfirmedHosts.contains(host);
     }
 
     @Override

@@ -32,6 +32,18 @@ class VotingTest {
   }
 
   @Test
+  void memberVotesOnlyAfterItsFeedIsConfirmed() {
+    harness.unconfirmedHosts.add(1);
+    sendBatch(0, createBatch());
+    harness.cluster.runForMs(200);
+    assertThat(countStoredBatches()).isEqualTo(1);
+    assertThat(harness.countVotes(1)).isZero();
+
+    harness.unconfirmedHosts.clear();
+    harness.waitUntil(() -> harness.countVotes(1) == 1, 200);
+  }
+
+  @Test
   void memberDoesNotVoteForInvalidBatches() {
     Batch.Builder forged = createBatch();
     forged.getRequestsBuilder(0).clearSignature();

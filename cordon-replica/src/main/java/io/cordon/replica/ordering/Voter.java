@@ -203,7 +203,10 @@ public final class Voter {
     return new NextVote(context.getNowMs() + delayMs, delayMs);
   }
 
-  /** A replica that is behind withholds the vote until it catches up. */
+  /**
+   * A replica that is behind withholds the vote until it catches up. The head of an unconfirmed
+   * feed can be that of an old disk, so reaching it does not count.
+   */
   private boolean trySubmitVote(StoredBatch stored, int reservedTokenCount) {
     int domain =
         role.findRecentReplica(stored.proposerReplicaId) instanceof Member proposer
@@ -211,7 +214,9 @@ public final class Voter {
             : 0;
     RoundBucket tokens = getTokens(domain);
     long round = context.clusterState.getCommitIndex();
-    if (!execution.isCaughtUp() || tokens.getTokenCount(round) <= reservedTokenCount) {
+    if (!execution.isCaughtUp()
+        || !context.outputs.isHistoryConfirmed()
+        || tokens.getTokenCount(round) <= reservedTokenCount) {
       return false;
     }
     tokens.takeTokens(1, round);
@@ -224,7 +229,9 @@ public final class Voter {
     if (role.isMember() && !isExpired(stored)) {
       demandedBatches.add(stored);
       stored.bundleDigest = ByteString.EMPTY;
-      submitVote(stored, /* queueKey= */ stored.proposerReplicaId);
+      if (context.outputs.isHistoryConfirmed()) {
+        submitVote(stored, /* queueKey= */ stored.proposerReplicaId);
+      }
     }
   }
 
