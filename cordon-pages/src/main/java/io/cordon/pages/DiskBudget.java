@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides the free space of a host's disk among the writers of pages. Each must leave the space
  * that the ones with a higher priority need, so that the work that frees space can always run. The
- * write-ahead logs and the change history can use all of it. It is thread-safe.
+ * write-ahead logs and the changes that the host computes can use all of it. It is thread-safe.
  */
 public final class DiskBudget {
   /** The writers, in ascending priority. */
@@ -88,7 +88,8 @@ public final class DiskBudget {
     }
   }
 
-  synchronized void takeSample() {
+  /** Reads the free space. It blocks. */
+  public synchronized void takeSample() {
     unsampledBytes = 0;
     try {
       freeBytes = disk == null ? Long.MAX_VALUE : disk.getUsableBytes();

@@ -15,6 +15,7 @@ final class ChangeSources {
   static ChangeHistory createHistory(ReplicaContext context, ReplicaSet replicas) {
     return new ChangeHistory(
         context,
+        replicas.getDiskPressure(),
         () -> selectActiveCopies(replicas.listCopies()),
         object -> replicas.getCopies(object).stream().anyMatch(ChangeSources::isBehind));
   }

@@ -64,8 +64,8 @@ final class ReplicaSet {
 
   ReplicaSet(ReplicaContext context) {
     this.context = context;
-    changes = ChangeSources.createHistory(context, this);
     stores = new ReplicaStores(context.environment, context.batchCache, context.metrics.snapshots);
+    changes = ChangeSources.createHistory(context, this);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     memory = new MemoryPolicy(context);
     storedResults = new StoredResultLimit(context, this);

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ChangeHistoryState;
@@ -9,11 +10,13 @@ import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** When a copy reports that its change history is complete. */
 class ChangeHistoryStatusTest {
   private static final int HOST = 3;
+  private static final long SMALL_DISK_BYTES = 22 << 20;
 
   private final ReplicaHarness harness = new ReplicaHarness(4);
 
@@ -42,6 +45,37 @@ class ChangeHistoryStatusTest {
     harness.cluster.runForMs(3_000);
 
     assertThat(fileBytesAtCompletion).isPositive().isEqualTo(getFileBytes());
+  }
+
+  @Test
+  void copyingLeavesTheDiskReserveFreeAndContinuesWhenThereIsSpace() {
+    harness.group.recordsChanges = true;
+    SimulatedHost host = harness.getHost(HOST);
+    host.eraseDisk();
+    harness.removeMember(HOST);
+    String payload = "x".repeat(16_000);
+    for (int batch = 0; batch < 160; batch++) {
+      IntStream.range(0, 10)
+          .mapToObj(_ -> harness.sendRequest(0, harness.createRequest(0, 0, payload)))
+          .toList()
+          .forEach(harness::waitForCount);
+    }
+    harness.runLoad(0, 10_000);
+    assertThat(harness.getMetric(0, "change_file_bytes")).isGreaterThan(SMALL_DISK_BYTES);
+
+    host.setDiskCapacityBytes(SMALL_DISK_BYTES);
+    host.restart();
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.waitForJoin(HOST, 10_000);
+    harness.cluster.runForMs(30_000);
+    assertThat(getFileBytes()).isPositive();
+    assertThat(harness.getReplicas(HOST).findDiskShortage()).isEmpty();
+    assertThat(isHistoryComplete()).isFalse();
+    harness.incrementCounter(HOST);
+
+    host.setDiskCapacityBytes(3 * SMALL_DISK_BYTES);
+    harness.waitUntil(this::isHistoryComplete, 30_000);
   }
 
   private void delayDownloadUntilRetiredCopyCatchesUp() {

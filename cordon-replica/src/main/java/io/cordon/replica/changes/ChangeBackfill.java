@@ -12,6 +12,7 @@ import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.store.DiskPressure;
 import io.cordon.replica.store.DiskQueue;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,6 +54,7 @@ final class ChangeBackfill {
 
   private final ReplicaContext context;
   private final ChangeStore store;
+  private final DiskPressure disk;
   private final DiskQueue headReads;
 
   /** The walk that had the last turn comes last. */
@@ -64,7 +66,8 @@ final class ChangeBackfill {
   private long nextRequestMs = Long.MIN_VALUE;
   private boolean stepScheduled;
 
-  ChangeBackfill(ReplicaContext context, ChangeStore store) {
+  ChangeBackfill(ReplicaContext context, ChangeStore store, DiskPressure disk) {
+    this.disk = disk;
     this.context = context;
     this.store = store;
     headReads = new DiskQueue(context.environment);
@@ -261,6 +264,7 @@ final class ChangeBackfill {
     List<Integer> silentHosts = search.listSilentHosts();
     if (nowMs < Math.max(nextRequestMs, walk.startTimeMs + START_DELAY_MS)
         || !store.acceptsCopies()
+        || !disk.hasSpaceForImports()
         || (!silentHosts.isEmpty()
             && nowMs - search.getWaveTimeMs() < BlockSearch.REPLY_TIMEOUT_MS)) {
       return false;

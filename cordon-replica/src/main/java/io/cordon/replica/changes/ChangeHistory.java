@@ -16,6 +16,7 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.ChangeStatus;
 import io.cordon.replica.proto.TransferMessage;
+import io.cordon.replica.store.DiskPressure;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
@@ -49,13 +50,14 @@ public final class ChangeHistory {
    */
   public ChangeHistory(
       ReplicaContext context,
+      DiskPressure disk,
       Supplier<Map<Integer, ExecutionPipeline>> activeCopies,
       IntPredicate isBehind) {
     this.context = context;
     this.activeCopies = activeCopies;
     this.isBehind = isBehind;
-    store = new ChangeStore(context.environment, this::getRetentionClockMs);
-    backfill = new ChangeBackfill(context, store);
+    store = new ChangeStore(context.environment, this::getRetentionClockMs, disk::sampleFreeSpace);
+    backfill = new ChangeBackfill(context, store, disk);
     poller = new ChangeStatusPoller(context);
     context
         .environment

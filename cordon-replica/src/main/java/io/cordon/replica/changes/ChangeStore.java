@@ -37,6 +37,7 @@ final class ChangeStore {
 
   private final Environment environment;
   private final LongSupplier logTimeMs;
+  private final Runnable copyListener;
   private final long startTimeMs;
   private final DiskQueue queue;
   private final ChangeFiles files;
@@ -52,7 +53,9 @@ final class ChangeStore {
   private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, /* exceedsCapacity= */ false, 0);
   private long nextWarningMs = Long.MIN_VALUE;
 
-  ChangeStore(Environment environment, LongSupplier logTimeMs) {
+  /** {@code copyListener} runs on the disk thread after each write of copied blocks. */
+  ChangeStore(Environment environment, LongSupplier logTimeMs, Runnable copyListener) {
+    this.copyListener = copyListener;
     this.environment = environment;
     this.logTimeMs = logTimeMs;
     startTimeMs = environment.getMonotonicTimeMs();
@@ -208,7 +211,13 @@ final class ChangeStore {
     List<ChangeRun> copiedRuns = writing.listRuns(/* executed= */ false);
     long nowMs = logTimeMs.getAsLong();
     queue.addTask(
-        () -> files.appendRuns(executedRuns, copiedRuns, nowMs),
+        () -> {
+          ChangeFiles.Usage newUsage = files.appendRuns(executedRuns, copiedRuns, nowMs);
+          if (!copiedRuns.isEmpty()) {
+            copyListener.run();
+          }
+          return newUsage;
+        },
         newUsage -> {
           usage = newUsage;
           writing = new RunBuffer();

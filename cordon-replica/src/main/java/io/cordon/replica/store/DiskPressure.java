@@ -42,6 +42,16 @@ public final class DiskPressure {
     return budget.isLow() || environment.getMonotonicTimeMs() < refusalEndMs;
   }
 
+  /** Returns whether data from other hosts can be stored without approaching the reserve. */
+  public boolean hasSpaceForImports() {
+    return budget.getAvailableBytes(DiskBudget.Purpose.IMPORT) > 0;
+  }
+
+  /** Follows a write that the budget has not counted. It blocks, so a disk thread calls it. */
+  public void sampleFreeSpace() {
+    budget.takeSample();
+  }
+
   public boolean isRefusingVersions() {
     return environment.getMonotonicTimeMs() < versionRefusalEndMs;
   }

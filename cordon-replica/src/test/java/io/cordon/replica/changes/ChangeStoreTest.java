@@ -41,7 +41,7 @@ class ChangeStoreTest {
   @BeforeEach
   void restartStore() {
     host.crash();
-    store = new ChangeStore(host.startProcess().environment(), () -> logTimeMs);
+    store = new ChangeStore(host.startProcess().environment(), () -> logTimeMs, () -> {});
     store.startMaintenance();
   }
 
