@@ -11,6 +11,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CommitCertificate;
+import io.cordon.protocol.proto.CommitStatement;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the application state of a certified snapshot from consecutive chunks. */
@@ -34,6 +35,15 @@ final class SnapshotDownload {
   /** Returns {@code manifest} with a minimal, verified certificate. */
   static SnapshotManifest verifyManifest(EpochChain chain, SnapshotManifest manifest)
       throws InvalidMessageException {
+    CommitStatement statement = manifest.getCertificate().getStatement();
+    long epoch = statement.getEpoch();
+    // The keys of hosts that have left since could attest any other statement of an ended epoch.
+    if (epoch >= 0
+        && epoch < chain.getRoster().getEpoch()
+        && !chain.getFinalStatement(epoch).equals(statement)) {
+      throw new InvalidMessageException(
+          "certificate is of the ended epoch %d, and not of its last commit", epoch);
+    }
     CommitCertificate certificate = chain.minimizeCertificate(manifest.getCertificate());
     checkState(manifest);
     return manifest.toBuilder().setCertificate(certificate).build();

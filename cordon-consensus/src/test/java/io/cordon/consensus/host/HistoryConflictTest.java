@@ -13,6 +13,7 @@ import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.CommitStatement;
@@ -20,6 +21,7 @@ import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HistoryConflictException;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -161,11 +163,52 @@ final class HistoryConflictTest {
   /** Domains 5 and 6 have left, so domain 0 is the only hostile one. */
   @Test
   void aCertificateOfAnEarlierEpochCertifiesNoStateOfALaterOne() {
+    removeLastTwoDomains();
+    assertManifestRejected(/* certificateEpoch= */ 0, /* stateEpoch= */ 1, List.of(0, 5, 6));
+  }
+
+  @Test
+  void retiredKeysProveNoConflictInTheirEpoch() {
+    removeLastTwoDomains();
+    assertManifestRejected(/* certificateEpoch= */ 0, /* stateEpoch= */ 0, List.of(0, 5, 6));
+  }
+
+  /** Host 0 answers each request of the restarted host 3, and the other servers are silent. */
+  @Test
+  void retiredKeysCertifyNoSnapshotOfTheirEpoch() {
+    removeLastTwoDomains();
+    ConsensusMessage.Builder page = ConsensusMessage.newBuilder();
+    SnapshotManifest.Builder manifest = page.getRangePageBuilder().getSnapshotBuilder();
+    manifest.getStateBuilder().setCommitIndex(1_000_000).setApplicationStateBytes(1);
+    attestManifest(manifest, /* certificateEpoch= */ 0, List.of(0, 5, 6));
+    List<ConsensusMessage> requests = new ArrayList<>();
+    cluster.crashDomain(3);
+    cluster.runForMs(2_000);
+    cluster.network.addFilter(
+        (sender, receiver, channel, message) -> {
+          if (sender != 3 || channel != Channel.CATCH_UP) {
+            return true;
+          }
+          if (receiver == 0) {
+            requests.add(Messages.parseTrusted(ConsensusMessage.parser(), message));
+            cluster.injectMessage(0, 3, Channel.CATCH_UP, page.build().toByteString());
+          }
+          return false;
+        });
+
+    cluster.startHost(3);
+    cluster.runForMs(10_000);
+
+    assertThat(requests)
+        .anyMatch(ConsensusMessage::hasRangeRequest)
+        .noneMatch(ConsensusMessage::hasChunkRequest);
+  }
+
+  private void removeLastTwoDomains() {
     cluster.scheduleEpochChange(
         membership ->
             List.of(5, 6).forEach(domain -> membership.getDomainsBuilder(domain).setRemoved(true)));
     cluster.runForMs(2_000);
-    assertManifestRejected(/* certificateEpoch= */ 0, /* stateEpoch= */ 1, List.of(0, 5, 6));
   }
 
   private void assertManifestRejected(
@@ -173,6 +216,17 @@ final class HistoryConflictTest {
     ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
     SnapshotManifest.Builder manifest = addConflictingManifest(message);
     manifest.getStateBuilder().setEpoch(stateEpoch);
+    attestManifest(manifest, certificateEpoch, attesters);
+    long invalidCount = cluster.getMetric(3, "consensus_invalid_messages");
+
+    cluster.injectMessage(0, 3, Channel.CONSENSUS, message.build().toByteString());
+    cluster.runForMs(2_000);
+
+    assertThat(cluster.getMetric(3, "consensus_invalid_messages")).isEqualTo(invalidCount + 1);
+  }
+
+  private void attestManifest(
+      SnapshotManifest.Builder manifest, long certificateEpoch, List<Integer> attesters) {
     CommitStatement statement =
         CommitStatement.newBuilder()
             .setEpoch(certificateEpoch)
@@ -190,12 +244,6 @@ final class HistoryConflictTest {
                   .createHostSigner(host)
                   .signDigest(Purpose.COMMIT_STATEMENT, MessageDigests.hashStatement(statement)));
     }
-    long invalidCount = cluster.getMetric(3, "consensus_invalid_messages");
-
-    cluster.injectMessage(0, 3, Channel.CONSENSUS, message.build().toByteString());
-    cluster.runForMs(2_000);
-
-    assertThat(cluster.getMetric(3, "consensus_invalid_messages")).isEqualTo(invalidCount + 1);
   }
 
   private static SnapshotManifest.Builder addConflictingManifest(ConsensusMessage.Builder message) {
