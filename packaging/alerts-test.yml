@@ -77,6 +77,17 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: No manager answers in a third or more of the domains.}
       - {eval_time: 150s, alertname: CordonDomainsDown, exp_alerts: *domains_down}
+  - name: a frozen object is critical
+    interval: 1m
+    input_series:
+      - {series: 'cordon_frozen_objects{domain="a",instance="a"}', values: 0 1 1}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: CordonObjectFrozen, exp_alerts: []}
+      - eval_time: 2m
+        alertname: CordonObjectFrozen
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "1 frozen objects refuse requests."}
   - name: an unconfirmed log time is critical
     interval: 1m
     input_series:

@@ -22,6 +22,11 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Log time is unconfirmed, so every object refuses requests."}
+      - alert: CordonObjectFrozen
+        expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_frozen_objects))) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} frozen objects refuse requests."}
       - alert: CordonObjectWithoutQuorum
         expr: quantile(0.5, quantile by (domain) (0.5, max by (domain, instance) (cordon_objects_without_quorum))) > 0
         for: 30s

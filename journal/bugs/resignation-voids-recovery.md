@@ -14,6 +14,6 @@
 
 The first version also accepted the views after a restart of more than f domains, whose disks can predate their fences. `ServiceFaultTest.aChangeFromBeforeARestartOfMoreThanFDomainsIsRefusedAndLosesNoWrite` caught that, and such a change is refused again.
 
-**What remains.** Where q is at most f + 1 the limit is 0, unless operators pass `--trust-members`. A hostile domain that becomes a member with an unfenced id then still voids the change, because it cannot be told from a correct one that can sign.
+**Unfenced members.** Where q is at most f + 1 the limit is 0, unless operators pass `--trust-members`. A hostile domain that becomes a member with an unfenced id then still voids the change, because it cannot be told from a correct one that can sign. Operators prevent that with a [freeze](recovery-of-captured-groups.md#the-freeze), under which no member signs and views do not matter: `RecoveryChangeTest.aNewUnfencedMemberVoidsNoRecoveryOfAFrozenObject`.
 
 **Tests.** `RecoveryChangeTest.oneResignationVoidsNoSignedRecovery` was the expected failure, and is unchanged. `aLaterViewThatOrdersARequestNeedsFencedMembers` and `ReceiptHeightsTest.laterViewsMayHaveTooFewUnfencedMembersForAReceipt` have the limits.

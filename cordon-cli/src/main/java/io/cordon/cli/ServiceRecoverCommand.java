@@ -25,7 +25,7 @@ final class ServiceRecoverCommand implements Callable<Integer> {
   @Option(
       names = "--assume-uncaptured",
       description =
-          "Assume that the attacker holds no quorum of the group. It is needed where q is at most f. A captured group can then hide a receipt that no endorser reports.")
+          "Assume that the attacker holds no quorum of a frozen object's group. It is needed where q is at most f and hosts of several domains do not answer. A captured group can then hide a receipt that only those hosts endorsed.")
   boolean assumesUncaptured;
 
   @Option(

@@ -184,10 +184,7 @@ class OperationsIT {
   @Test
   void anObjectWithAFailedServiceIsRecoveredWithItsCertifiedWrites() throws Exception {
     startClusterAndFailService(/* replicaCount= */ 4, 1, 1, 1, 1, 1);
-
-    Path change = directory.resolve("recover.json");
-    runCommand("service recover --object 0 --genesis %s --output %s", cluster.genesis, change)
-        .assertExitCode(0);
+    runRecovery("").assertExitCode(0);
     StringBuilder logs = new StringBuilder();
     for (int domain = 0; domain < 5; domain++) {
       logs.append(Files.readString(cluster.root.resolve("hosts/d" + domain + "-0/manager.log")));
@@ -195,26 +192,35 @@ class OperationsIT {
     assertThat(logs)
         .containsPattern("is faulted.*OutOfMemoryError.*CounterService")
         .doesNotContain("oversized");
-    checkRecoveryKeepsCertifiedWrite(change);
+    checkRecoveryKeepsCertifiedWrite();
   }
 
   @Test
-  void aGroupThatCanBeCapturedIsRecoveredOnlyWithAnAssumption() throws Exception {
+  void aGroupThatCanBeCapturedIsRecoveredOnlyAfterAFreeze() throws Exception {
     // q and f are both 2.
     startClusterAndFailService(/* replicaCount= */ 2, 1, 1, 1, 1, 1, 1, 1);
-    Path change = directory.resolve("recover.json");
-    String command = "service recover --object 0 --genesis %s --output %s";
+    for (String option : List.of("", "--assume-uncaptured")) {
+      assertThat(runRecovery(option).assertExitCode(1).error())
+          .contains("unless its group is captured", "freeze_object: 0");
+      assertThat(directory.resolve("recover.json")).doesNotExist();
+    }
+    cluster.applyChange("freeze_object: 0");
+    assertThat(runCommand("status --genesis %s", cluster.genesis).assertExitCode(1).output())
+        .contains("object 0 is frozen");
+    assertThat(runRecovery("").assertExitCode(0).error()).contains("on has a receipt");
+    checkRecoveryKeepsCertifiedWrite();
+  }
 
-    assertThat(runCommand(command, cluster.genesis, change).assertExitCode(1).error())
-        .contains("unless its group is captured", "--assume-uncaptured");
-    assertThat(change).doesNotExist();
-
-    assertThat(
-            runCommand(command + " --assume-uncaptured", cluster.genesis, change)
-                .assertExitCode(0)
-                .error())
+  @Test
+  void aFrozenObjectNeedsAnAssumptionWhileTwoDomainsAreSilent() throws Exception {
+    startClusterAndFailService(/* replicaCount= */ 2, 1, 1, 1, 1, 1, 1, 1);
+    JsonNode learners = cluster.fetchStatus().at("/groups/0/learners");
+    cluster.applyChange("freeze_object: 0");
+    cluster.killManager(learners.at("/0/host").asText());
+    cluster.killManager(learners.at("/1/host").asText());
+    assertThat(runRecovery("").assertExitCode(1).error()).contains("pass --assume-uncaptured");
+    assertThat(runRecovery("--assume-uncaptured").assertExitCode(0).error())
         .contains("MAY HAVE RECEIPTS if the group is captured");
-    checkRecoveryKeepsCertifiedWrite(change);
   }
 
   @Test
@@ -426,7 +432,13 @@ class OperationsIT {
     assertThat(cluster.sendRequest(key, "{\"counter\":\"oversized\"}").exitCode()).isNotZero();
   }
 
-  private void checkRecoveryKeepsCertifiedWrite(Path change) throws Exception {
+  private CommandResult runRecovery(String option) {
+    String command = "service recover --object 0 --genesis %s --output %s/recover.json " + option;
+    return runCommand(command.strip(), cluster.genesis, directory);
+  }
+
+  private void checkRecoveryKeepsCertifiedWrite() throws Exception {
+    Path change = directory.resolve("recover.json");
     Path key = cluster.root.resolve("clients/client-0000.key");
     cluster
         .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))

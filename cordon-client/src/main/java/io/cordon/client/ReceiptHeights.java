@@ -55,6 +55,11 @@ public final class ReceiptHeights {
    */
   public static Optional<ReplicaStatus> findFencedCopy(
       Map<Integer, HostStatus> statuses, Member member, long headHeight) {
+    return streamCopies(statuses, member).filter(copy -> isFencedAt(copy, headHeight)).findFirst();
+  }
+
+  private static Stream<ReplicaStatus> streamCopies(
+      Map<Integer, HostStatus> statuses, Member member) {
     return statuses
         .getOrDefault(member.getHost(), HostStatus.getDefaultInstance())
         .getReplicasList()
@@ -62,9 +67,7 @@ public final class ReceiptHeights {
         .filter(
             copy ->
                 copy.getReplicaId() == member.getReplicaId()
-                    || copy.getSigningRecord().getReplicaIdsList().contains(member.getReplicaId()))
-        .filter(copy -> isFencedAt(copy, headHeight))
-        .findFirst();
+                    || copy.getSigningRecord().getReplicaIdsList().contains(member.getReplicaId()));
   }
 
   /**
@@ -116,6 +119,39 @@ public final class ReceiptHeights {
           .addAllFencedReplicas(listFencedReplicas(statuses, fenced.getKey(), order.headHeight()));
     }
     return action.build();
+  }
+
+  /**
+   * As {@link #planAbandonment}, for a frozen object. It orders no further request, and a host that
+   * has acknowledged the freeze signs nothing more. So a height also has no receipt if no host has
+   * a record of it, and one of any receipt's correct signers has answered.
+   */
+  public static AbandonHeights planFrozenAbandonment(
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Integer, HostStatus> statuses,
+      FreezeCoverage coverage,
+      Assumption assumption) {
+    Map<Member, ReplicaStatus> copies = new HashMap<>();
+    for (Member member : order.listPossibleSigners()) {
+      if (statuses.get(member.getHost()) instanceof HostStatus status
+          && coverage.isAcknowledged(status)) {
+        streamCopies(statuses, member).findFirst().ifPresent(copy -> copies.put(member, copy));
+      }
+    }
+    long height = order.headHeight();
+    while (height > 0
+        && (!mayHaveReceipt(roster, order, statuses, copies, height, assumption)
+            || (coverage.includesCorrectSigner(height)
+                && !hasEndorserResult(roster, statuses, height)))) {
+      height--;
+    }
+    return AbandonHeights.newBuilder()
+        .setObject(order.currentView().getObject())
+        .setFirstHeight(height + 1)
+        .setExpectedView(order.currentView().getNumber())
+        .setExpectedFreezeId(coverage.getFreezeId())
+        .build();
   }
 
   /** Returns the unfenced members that a receipt of a later view needs, which can be larger. */
@@ -205,6 +241,7 @@ public final class ReceiptHeights {
         .anyMatch(
             status ->
                 hasResult(status.getEndorserResults(), height)
+                    || height <= status.getFreeze().getPrunedHeight()
                     || status.getReplicasList().stream()
                         .anyMatch(copy -> !findSignedDigests(copy, height).isEmpty()));
   }

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.RecordedHeight;
 import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,21 @@ public record UncertifiedOrder(View currentView, long headHeight, Map<Long, View
         .filter(view -> view.getObject() == head.getObject())
         .forEach(view -> viewsByNumber.put(view.getNumber(), view));
 
+    Map<Long, View> viewsByHeight = new TreeMap<>();
+    for (OrderEntry entry : verifyEntries(head, statuses)) {
+      if (!(viewsByNumber.get(entry.getView()) instanceof View view)) {
+        break;
+      }
+      viewsByHeight.put(entry.getHeight(), view);
+    }
+    return new UncertifiedOrder(
+        viewsByNumber.lastEntry().getValue(), head.getHeight(), viewsByHeight);
+  }
+
+  /**
+   * Returns the entries in {@code statuses} that the hash chain reaches, from {@code head} down.
+   */
+  static List<OrderEntry> verifyEntries(OrderHead head, Map<Integer, HostStatus> statuses) {
     Map<ByteString, OrderEntry> entriesByHash = new HashMap<>();
     statuses.values().stream()
         .flatMap(status -> status.getReplicasList().stream())
@@ -43,15 +59,13 @@ public record UncertifiedOrder(View currentView, long headHeight, Map<Long, View
         .map(RecordedHeight::getEntry)
         .forEach(entry -> entriesByHash.put(MessageDigests.hashOrderEntry(entry), entry));
 
-    Map<Long, View> viewsByHeight = new TreeMap<>();
+    List<OrderEntry> entries = new ArrayList<>();
     ByteString orderHash = head.getOrderHash();
-    while (entriesByHash.get(orderHash) instanceof OrderEntry entry
-        && viewsByNumber.get(entry.getView()) instanceof View view) {
-      viewsByHeight.put(entry.getHeight(), view);
+    while (entriesByHash.get(orderHash) instanceof OrderEntry entry) {
+      entries.add(entry);
       orderHash = entry.getPreviousOrderHash();
     }
-    return new UncertifiedOrder(
-        viewsByNumber.lastEntry().getValue(), head.getHeight(), viewsByHeight);
+    return entries;
   }
 
   /** Returns the current members, and the former ones that can have signed one of the heights. */

@@ -3,8 +3,10 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,43 @@ class RecoveryChangeTest {
     driver.orderBatch(0);
 
     assertThat(new ChangeDriver(driver).applyChange(change)).matches(errorPattern);
+  }
+
+  @Test
+  void aNewUnfencedMemberVoidsNoRecoveryOfAFrozenObject() {
+    OperatorChange.Builder change = prepareRecovery();
+    List<Member> members = driver.getMembers(0);
+    Member hostile = members.getLast();
+    driver.getPayload(hostile.getDomain()).addResignedReplicaIds(hostile.getReplicaId());
+    driver.runUntil(() -> !members.containsAll(driver.getMembers(0)), 10_000);
+    driver.orderBatch(0);
+    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeObject());
+
+    assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
+    assertThat(driver.clusterState.getGlobalState().getFrozenObjectsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aRecoveryIsRefusedAfterItsFreezeHasEnded(boolean freezesAgain) {
+    OperatorChange.Builder change = prepareRecovery();
+    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeObject());
+    applyAction(OperatorAction.newBuilder().setUnfreezeObject(0));
+    if (freezesAgain) {
+      freezeObject();
+    }
+
+    assertThat(new ChangeDriver(driver).applyChange(change)).contains("has ended");
+  }
+
+  private long freezeObject() {
+    applyAction(OperatorAction.newBuilder().setFreezeObject(0));
+    return FrozenObjects.getFreezeId(driver.clusterState.getGlobalState(), 0);
+  }
+
+  private void applyAction(OperatorAction.Builder action) {
+    assertThat(new ChangeDriver(driver).applyChange(OperatorChange.newBuilder().addActions(action)))
+        .isEmpty();
   }
 
   private OperatorChange.Builder prepareRecovery() {

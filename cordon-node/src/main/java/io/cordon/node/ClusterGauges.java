@@ -40,6 +40,10 @@ final class ClusterGauges {
         "1 while requests are refused until operators confirm the time.",
         () -> clusterState.getGlobalState().getTimeUnconfirmed() ? 1 : 0);
     metrics.registerGauge(
+        "frozen_objects",
+        "Objects that refuse requests until operators recover or unfreeze them.",
+        () -> clusterState.getGlobalState().getFrozenObjectsCount());
+    metrics.registerGauge(
         "purgatory_hosts",
         "Hosts in purgatory.",
         () -> clusterState.getGlobalState().getPurgatoryCount());

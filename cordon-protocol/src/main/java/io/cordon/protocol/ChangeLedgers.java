@@ -112,6 +112,8 @@ public final class ChangeLedgers {
       case SET_REPLICA_COUNT -> Stream.of("object " + action.getSetReplicaCount().getObject());
       case RESTORE_OBJECT -> Stream.of("object " + action.getRestoreObject().getObject());
       case ABANDON_HEIGHTS -> Stream.of("object " + action.getAbandonHeights().getObject());
+      case FREEZE_OBJECT -> Stream.of("object " + action.getFreezeObject());
+      case UNFREEZE_OBJECT -> Stream.of("object " + action.getUnfreezeObject());
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY ->
           ClientActions.findClient(action).stream().map(client -> "client " + client.getName());
       case SET_SERVICE -> Stream.of("the service");

@@ -3,7 +3,6 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
-import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Views;
@@ -387,7 +386,7 @@ final class Replica implements ExecutionPipeline.Listener {
     OrderLog.Position position = order.getPosition(height);
     return position.signable
         && role.canSign(position.entry)
-        && !Endorsements.hasOpenQuery(context.clusterState, role.getObject())
+        && !context.isSigningSuspended(role.getObject())
         && missingBatchClaims.allowsSigning(this, height)
         && (signedResults.isSigned(height)
             || (fence.allowsSigning(height) && !signedResults.hasSignedResult(height)));
@@ -437,7 +436,9 @@ final class Replica implements ExecutionPipeline.Listener {
    * fence if it was unreachable, or is a learner that was placed later.
    */
   boolean mayHaveFencedMembers() {
-    return fence.isSet() || findOverdueEntry(/* baseHeight= */ 0) != null;
+    return fence.isSet()
+        || context.freezes.isFrozen(role.getObject())
+        || findOverdueEntry(/* baseHeight= */ 0) != null;
   }
 
   /**

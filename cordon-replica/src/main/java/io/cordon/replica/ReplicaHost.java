@@ -3,7 +3,6 @@ package io.cordon.replica;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.ClientDirectory;
-import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -112,6 +111,7 @@ public final class ReplicaHost {
 
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */
   public void start() {
+    context.freezes.start();
     replicas.recoverCopies();
     replicas.changes.startMaintenance();
     witness.start();
@@ -151,6 +151,9 @@ public final class ReplicaHost {
   /** Handles an update that the caller has applied to the {@link LocalClusterState}. */
   public void onUpdate(ClusterUpdate update) {
     context.feed.recordUpdate();
+    if (context.outputs.isHistoryConfirmed()) {
+      context.freezes.recordConfirmedUpdate();
+    }
     context.configs.addConfigs(update.getConfigsList());
     replicas.applyUpdate(update);
     endorser.applyUpdate(update);
@@ -342,17 +345,7 @@ public final class ReplicaHost {
 
   /** Fences the host's member of {@code object} if that has failed, and returns its results. */
   public HostStatus prepareRecovery(int object) {
-    HostStatus.Builder status = HostStatus.newBuilder();
-    replicas.getCopies(object).forEach(copy -> status.addReplicas(copy.prepareRecovery()));
-    endorser.findResults(object).ifPresent(status::setEndorserResults);
-    if (replicas.findHolder(object) instanceof Replica learner
-        && !learner.role.isMember()
-        && Endorsements.isRequired(context.clusterState, learner.role.getGroup().getView())) {
-      status.setEndorserResults(
-          learner.createEndorserResults().toBuilder()
-              .setLastExecutedHeight(status.getEndorserResults().getLastExecutedHeight()));
-    }
-    return status.build();
+    return new RecoveryResponder(context, replicas, endorser).prepareRecovery(object);
   }
 
   /** Returns one status for each local copy, retired ones included, in order of object. */

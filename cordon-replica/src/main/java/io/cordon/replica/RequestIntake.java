@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
@@ -127,6 +128,10 @@ final class RequestIntake {
     if (context.clusterState.getGlobalState().getTimeUnconfirmed()) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE, Limits.UNCONFIRMED_TIME_REASON);
+    }
+    if (context.freezes.isFrozen(call.getObject())) {
+      return new Rejection(
+          RefusalReason.REFUSAL_REASON_UNAVAILABLE, FrozenObjects.describeFreeze(call.getObject()));
     }
     if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {
       return Proposer.NO_QUORUM;

@@ -69,6 +69,8 @@ public final class ChangeReader {
     readersByName.put("set_standbys", membership::setStandbys);
     readersByName.put("set_replicas", this::setReplicas);
     readersByName.put("confirm_time", this::confirmTime);
+    readersByName.put("freeze_object", this::freezeObject);
+    readersByName.put("unfreeze_object", this::unfreezeObject);
     readersByName.put("enrol_client", clients::enrolClient);
     readersByName.put("update_client", clients::updateClient);
     readersByName.put("rotate_client_key", clients::rotateKey);
@@ -119,6 +121,14 @@ public final class ChangeReader {
       }
     }
     membership.checkStandbys(root);
+  }
+
+  private void freezeObject(SpecValue entry) throws InvalidFileException {
+    change.addActionsBuilder().setFreezeObject(entry.getInteger(0, current.objectCount() - 1));
+  }
+
+  private void unfreezeObject(SpecValue entry) throws InvalidFileException {
+    change.addActionsBuilder().setUnfreezeObject(entry.getInteger(0, current.objectCount() - 1));
   }
 
   private void setReplicas(SpecValue entry) throws InvalidFileException {

@@ -237,6 +237,7 @@ public final class OperatorChanges {
       recordFormerKeys(plan.policy);
     }
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
+    state.operators.clearFrozenObjects().addAllFrozenObjects(plan.frozenObjects.values());
     if (plan.confirmedTimeMs != 0) {
       state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
     }

@@ -2,6 +2,7 @@ package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ProtocolFeature;
@@ -12,6 +13,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.FrozenObject;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.MoveHost;
@@ -38,6 +40,7 @@ final class OperatorPlan {
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
+  final TreeMap<Integer, FrozenObject> frozenObjects = new TreeMap<>();
   OperatorPolicy policy;
   int protocolVersion;
 
@@ -55,6 +58,10 @@ final class OperatorPlan {
     protocolVersion = context.globalState().getProtocolVersion();
     service = context.globalState().getService();
     clients = new ClientPlan(context);
+    context
+        .globalState()
+        .getFrozenObjectsList()
+        .forEach(item -> frozenObjects.put(item.getObject(), item));
   }
 
   static OperatorPlan createPlan(ChangeContext context, OperatorChange change)
@@ -114,6 +121,8 @@ final class OperatorPlan {
       case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
       case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case ABANDON_HEIGHTS -> abandonHeights(action.getAbandonHeights());
+      case FREEZE_OBJECT -> freezeObject(action.getFreezeObject());
+      case UNFREEZE_OBJECT -> unfreezeObject(action.getUnfreezeObject());
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY -> clients.applyAction(action);
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
@@ -206,6 +215,23 @@ final class OperatorPlan {
           action.getStateRoot().size(), Digests.DIGEST_BYTES);
     }
     restoredRoots.put(action.getObject(), action.getStateRoot());
+    frozenObjects.remove(action.getObject());
+  }
+
+  private void freezeObject(int object) throws InvalidMessageException {
+    findObject(object);
+    frozenObjects.putIfAbsent(
+        object,
+        FrozenObject.newBuilder()
+            .setObject(object)
+            .setFreezeId(context.globalState().getOperatorSequence())
+            .build());
+  }
+
+  private void unfreezeObject(int object) throws InvalidMessageException {
+    if (frozenObjects.remove(object) == null) {
+      throw new InvalidMessageException("object %d is not frozen", object);
+    }
   }
 
   private void abandonHeights(AbandonHeights action) throws InvalidMessageException {
@@ -217,7 +243,14 @@ final class OperatorPlan {
           action.getFirstHeight(), action.getObject(), status.certifiedHeight(), status.height());
     }
     boolean allowsLaterView = ProtocolFeature.LATER_RECOVERY_VIEWS.isEnabled(context.globalState());
-    if (status.view().getNumber() < action.getExpectedView()
+    if (action.getExpectedFreezeId() != 0) {
+      if (action.getExpectedFreezeId()
+          != FrozenObjects.getFreezeId(context.globalState(), action.getObject())) {
+        throw new InvalidMessageException(
+            "freeze %d of object %d has ended, so it may have new receipts; run 'cordon service recover' again",
+            action.getExpectedFreezeId(), action.getObject());
+      }
+    } else if (status.view().getNumber() < action.getExpectedView()
         || (!allowsLaterView && status.view().getNumber() != action.getExpectedView())
         || status.certifiedHeight() > action.getExpectedCertifiedHeight()) {
       throw new InvalidMessageException(
@@ -225,6 +258,7 @@ final class OperatorPlan {
           action.getObject(), action.getExpectedView(), action.getExpectedCertifiedHeight());
     }
     firstAbandonedHeights.put(action.getObject(), action.getFirstHeight());
+    frozenObjects.remove(action.getObject());
   }
 
   private int findDomain(String name) throws InvalidMessageException {

@@ -34,7 +34,8 @@ record RecoveryViews(ClusterState state) {
           "more than f domains have restarted since view %d of object %d, so it may have new receipts; run 'cordon service recover' again",
           action.getExpectedView(), action.getObject());
     }
-    if (hasLaterRequest(group, action.getExpectedView())
+    if (action.getExpectedFreezeId() == 0
+        && hasLaterRequest(group, action.getExpectedView())
         && (LostBatches.mayHaveEvictedSigner(group, action.getExpectedView() + 1)
             || countUnfencedDomains(group, action) > action.getMaxUnfencedCount())) {
       throw new InvalidMessageException(

@@ -427,8 +427,15 @@ public final class Ordering {
   private boolean canOrder(GroupState group) {
     return group.hasQuorum()
         && !state.progress.getTimeUnconfirmed()
+        && !isFrozen(group)
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
+  }
+
+  private boolean isFrozen(GroupState group) {
+    return state.operators.getFrozenObjectsCount() > 0
+        && state.operators.getFrozenObjectsList().stream()
+            .anyMatch(frozen -> frozen.getObject() == group.object);
   }
 
   private void appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {

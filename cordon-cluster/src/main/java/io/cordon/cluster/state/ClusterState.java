@@ -318,6 +318,7 @@ public final class ClusterState {
             .setTimeUnconfirmed(progress.getTimeUnconfirmed())
             .setRestartView(progress.getRestartView())
             .addAllDowntimes(progress.getDowntimesList())
+            .addAllFrozenObjects(operators.getFrozenObjectsList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

@@ -127,6 +127,10 @@ final class HealthSummary {
       addFinding(
           Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
     }
+    int frozenCount = overview.globalState().getFrozenObjectsCount();
+    if (frozenCount > 0) {
+      addFinding(Severity.NOT_SERVING, "Frozen objects, which refuse requests: " + frozenCount);
+    }
     long waitingCount = overview.groups().stream().filter(Group::getLacksHolders).count();
     if (waitingCount > 0) {
       addFinding(

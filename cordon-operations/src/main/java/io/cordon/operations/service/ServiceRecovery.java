@@ -2,15 +2,18 @@ package io.cordon.operations.service;
 
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
+import io.cordon.client.FreezeCoverage;
 import io.cordon.client.History;
 import io.cordon.client.ReceiptHeights;
 import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.OrderHead;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Builds the change that discards the heights, without a receipt, at which a service has failed.
@@ -54,7 +59,13 @@ public final class ServiceRecovery {
     OperatorChange.Builder change =
         OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
     for (int object : objects) {
-      change.addActionsBuilder().setAbandonHeights(prepareAbandonment(object));
+      long freezeId = FrozenObjects.getFreezeId(state.getGlobalState(), object);
+      change
+          .addActionsBuilder()
+          .setAbandonHeights(
+              freezeId == 0
+                  ? prepareAbandonment(object)
+                  : prepareFrozenAbandonment(object, freezeId));
     }
     return change.build();
   }
@@ -94,7 +105,34 @@ public final class ServiceRecovery {
           otherHosts.removeAll(hosts);
           statuses.putAll(queryCopies(object, otherHosts));
         }
-        return planAbandonment(history.state().getRoster(), order, statuses);
+        return planUnfrozenAbandonment(history.state().getRoster(), order, statuses);
+      }
+    }
+  }
+
+  /** Any host can have endorsed. Its first answer starts the acknowledgement of the freeze. */
+  private AbandonHeights prepareFrozenAbandonment(int object, long freezeId)
+      throws IOException, InterruptedException {
+    List<Integer> hosts = List.copyOf(client.queryHosts(TIMEOUT_MS).keySet());
+    queryCopies(object, hosts);
+
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
+    while (true) {
+      Thread.sleep(POLL_INTERVAL_MS);
+      History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
+      if (FrozenObjects.getFreezeId(history.state().getGlobalState(), object) != freezeId) {
+        throw new IOException(
+            "freeze %d of object %d has ended; run the command again".formatted(freezeId, object));
+      }
+      Roster roster = history.state().getRoster();
+      OrderHead head = history.state().getHead(object);
+      Map<Integer, HostStatus> statuses = queryCopies(object, hosts);
+      FreezeCoverage coverage =
+          new FreezeCoverage(freezeId, roster, head, history.records(), statuses);
+      if (statuses.values().stream().allMatch(coverage::isAcknowledged)
+          || System.nanoTime() - deadlineNanos >= 0) {
+        UncertifiedOrder order = UncertifiedOrder.verifyOrder(head, history.records(), statuses);
+        return planFrozenAbandonment(roster, order, statuses, coverage);
       }
     }
   }
@@ -124,11 +162,46 @@ public final class ServiceRecovery {
     return statuses;
   }
 
-  private AbandonHeights planAbandonment(
+  /** Without a freeze, a captured group can get a receipt while operators sign. */
+  private AbandonHeights planUnfrozenAbandonment(
       Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
-    Function<Assumption, AbandonHeights> planner =
-        assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption);
-    AbandonHeights action = planner.apply(acceptedAssumption);
+    int object = order.currentView().getObject();
+    return planAbandonment(
+        order,
+        assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption),
+        acceptedAssumption == Assumption.UNCAPTURED ? Assumption.NONE : acceptedAssumption,
+        _ ->
+            "which %d hostile domains suffice for; apply the operator change '- freeze_object: %d', and run this command again"
+                .formatted(roster.getMaxFaulty(), object));
+  }
+
+  private AbandonHeights planFrozenAbandonment(
+      Roster roster,
+      UncertifiedOrder order,
+      Map<Integer, HostStatus> statuses,
+      FreezeCoverage coverage)
+      throws IOException {
+    return planAbandonment(
+        order,
+        assumption ->
+            ReceiptHeights.planFrozenAbandonment(roster, order, statuses, coverage, assumption),
+        acceptedAssumption,
+        height ->
+            "and these domains have a host that has not acknowledged the freeze, or that has since lost its disk, been upgraded or been removed: %s; start such hosts, or pass --assume-uncaptured to accept that risk and discard those heights"
+                .formatted(
+                    coverage.listUncoveredDomains(height).stream()
+                        .map(domain -> roster.getDomain(domain).getName())
+                        .collect(Collectors.joining(" "))));
+  }
+
+  /** {@code captureAdvisor} completes the refusal, given the last height that a capture affects. */
+  private AbandonHeights planAbandonment(
+      UncertifiedOrder order,
+      Function<Assumption, AbandonHeights> planner,
+      Assumption assumption,
+      LongFunction<String> captureAdvisor)
+      throws IOException {
+    AbandonHeights action = planner.apply(assumption);
     long firstUncapturedHeight = planner.apply(Assumption.UNCAPTURED).getFirstHeight();
     long firstTrustedHeight = planner.apply(Assumption.TRUSTED_MEMBERS).getFirstHeight();
     if (firstTrustedHeight < Math.min(firstUncapturedHeight, action.getFirstHeight())) {
@@ -138,8 +211,11 @@ public final class ServiceRecovery {
     }
     if (firstUncapturedHeight < action.getFirstHeight()) {
       throw new IOException(
-          "object %d has no receipt from height %d on, unless its group is captured, which %d hostile domains suffice for; --assume-uncaptured accepts that risk and discards those heights"
-              .formatted(action.getObject(), firstUncapturedHeight, roster.getMaxFaulty()));
+          "object %d has no receipt from height %d on, unless its group is captured, %s"
+              .formatted(
+                  action.getObject(),
+                  firstUncapturedHeight,
+                  captureAdvisor.apply(action.getFirstHeight() - 1)));
     }
     if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(

@@ -10,6 +10,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -105,6 +106,9 @@ final class StatusReport {
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {
           groups.add(describeGroup(state, object));
+          if (FrozenObjects.isFrozen(globalState, object)) {
+            problems.add(FrozenObjects.describeFreeze(object));
+          }
           if (logRunning && !globalState.getTimeUnconfirmed()) {
             explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
           }

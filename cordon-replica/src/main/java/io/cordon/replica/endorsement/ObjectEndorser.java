@@ -223,7 +223,7 @@ final class ObjectEndorser {
   void advanceRequests() {
     // The log may be about to abandon a height, or may have done so in an entry that is missing
     // here.
-    if (Endorsements.hasOpenQuery(context.clusterState, object)
+    if (context.isSigningSuspended(object)
         || chain.getHeadHeight() < context.clusterState.getHead(object).getHeight()) {
       return;
     }

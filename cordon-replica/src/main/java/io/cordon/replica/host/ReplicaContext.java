@@ -6,6 +6,7 @@ import io.cordon.execution.RequestAuthenticator;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
@@ -49,6 +50,7 @@ public final class ReplicaContext {
 
   public final RoundSchedule schedule = new RoundSchedule(this);
   public final HeaderSigner signer;
+  public final FreezeStore freezes;
   public final ServiceFaults serviceFaults;
   public final TransferPacer transferPacer;
   public final ReplicaMetrics metrics;
@@ -125,6 +127,7 @@ public final class ReplicaContext {
             "replica_cached_batch_bytes", "Unexecuted batches in memory", batchCache::getByteCount);
     serviceFaults = new ServiceFaults(host.environment());
     signer = new HeaderSigner(host, outputs, feed, load);
+    freezes = new FreezeStore(environment, clusterState);
     transferPacer = new TransferPacer(load);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);
@@ -156,6 +159,11 @@ public final class ReplicaContext {
     return roster.getEpoch() > clusterState.getRoster().getEpoch()
         ? roster
         : clusterState.getRoster();
+  }
+
+  /** Returns whether the log may be about to abandon heights of {@code object}. */
+  public boolean isSigningSuspended(int object) {
+    return Endorsements.hasOpenQuery(clusterState, object) || freezes.isFrozen(object);
   }
 
   /** Returns whether this host may vote for a batch with the expiry of {@code batch}. */

@@ -1,5 +1,6 @@
 package io.cordon.replica.probe;
 
+import io.cordon.protocol.FrozenObjects;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.replica.proto.Demand;
@@ -67,7 +68,9 @@ final class StopClaims {
     int requiredCount = context.getRoster().getMaxFaulty() + 2;
     if (claimsByDomain.size() < requiredCount
         || !(claimsByDomain.get(member.getDomain()) instanceof Claim own)) {
-      return StopReason.STOP_REASON_UNSPECIFIED;
+      return FrozenObjects.isFrozen(context.clusterState().getGlobalState(), object)
+          ? StopReason.STOP_REASON_SIGNING_SUSPENDED
+          : StopReason.STOP_REASON_UNSPECIFIED;
     }
     long sameReasonCount =
         claimsByDomain.values().stream().filter(claim -> claim.reason() == own.reason()).count();
