@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.simulator.faults.FaultKind;
 import io.cordon.simulator.faults.RandomChoices;
@@ -23,12 +24,27 @@ final class ExtendedSimulation {
   private static final long DISK_OVERHEAD_BYTES = 28 << 20;
 
   private static final long SMALL_STATE_BYTES = 2 << 20;
-  private static final long LARGE_STATE_BYTES = 9 << 20;
+  private static final long LARGE_STATE_BYTES = 7 << 20;
 
-  /** Bounds the memory and the time of a seed with large states. */
-  private static final int MAX_LARGE_COPY_COUNT = 16;
+  private static final int SEEDS_PER_LARGE_STATE = 3;
+
+  /** Bounds the memory and the time of a seed with a large state. */
+  private static final int MAX_LARGE_STATE_DOMAIN_COUNT = 10;
 
   private ExtendedSimulation() {}
+
+  /** Returns the builder from which the scenario of {@code seed} gets its cluster. */
+  static TestCluster.Builder createClusterBuilder(long seed) {
+    return TestCluster.newBuilder()
+        .customizeGenesis(
+            genesis -> {
+              if (seed >= FIRST_SEED
+                  && seed % SEEDS_PER_LARGE_STATE == 0
+                  && genesis.getMembership().getDomainsCount() <= MAX_LARGE_STATE_DOMAIN_COUNT) {
+                genesis.getObjectsBuilder(0).setInitialStateRoot(PreloadedState.getLargeRoot());
+              }
+            });
+  }
 
   static Simulation createSimulation(Scenario base, TraceOptions traceOptions) {
     if (base.seed() < FIRST_SEED || base.isFaultFree()) {
@@ -66,15 +82,18 @@ final class ExtendedSimulation {
     Roster roster = scenario.cluster().getRoster();
     int objectCount = scenario.cluster().getIdentity().getObjectCount();
     ResourceFaults resources = simulation.faults.getResourceFaults();
-    long stateBytes = SMALL_STATE_BYTES;
-    if (objectCount * roster.getDomainCount() <= MAX_LARGE_COPY_COUNT && random.nextInt(3) == 0) {
-      stateBytes = LARGE_STATE_BYTES;
-      simulation.largeValueTimeFilter = timeMs -> timeMs % 3 == 0;
-      simulation.recordLimit("large_states", stateBytes);
+    long stateBytes = objectCount * SMALL_STATE_BYTES;
+    if (scenario
+        .cluster()
+        .getGenesis()
+        .getObjects(0)
+        .getInitialStateRoot()
+        .equals(PreloadedState.getLargeRoot())) {
+      stateBytes += LARGE_STATE_BYTES;
+      simulation.recordLimit("large_states", LARGE_STATE_BYTES);
     }
     if (random.nextBoolean()) {
-      long capacityBytes =
-          DISK_OVERHEAD_BYTES + (long) (objectCount * stateBytes * random.nextDouble(1.6, 3));
+      long capacityBytes = DISK_OVERHEAD_BYTES + (long) (stateBytes * random.nextDouble(1.6, 3));
       resources.limitDisks(capacityBytes);
       simulation.recordLimit("disk_bytes", capacityBytes);
     }
@@ -82,7 +101,7 @@ final class ExtendedSimulation {
     if (scenario.compromisedDomains().isEmpty() && random.nextInt(4) == 0) {
       int host = random.nextInt(roster.getHostCount());
       // The host can copy all states in 5 to 15 s.
-      long bytesPerSecond = Math.max(750_000, objectCount * stateBytes / random.nextInt(5, 16));
+      long bytesPerSecond = Math.max(750_000, stateBytes / random.nextInt(5, 16));
       resources.limitInboundLink(host, bytesPerSecond);
       simulation.recordLimit("link_bytes_per_second", bytesPerSecond);
     }

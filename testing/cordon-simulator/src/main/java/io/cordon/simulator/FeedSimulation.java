@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import io.cordon.adversary.Behaviors;
 import io.cordon.client.changefeed.FeedOptions;
-import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Role;
 import io.cordon.simulator.checks.Invariant;
 import java.util.List;
@@ -34,7 +33,7 @@ final class FeedSimulation {
             Behaviors.getNames().stream()
                 .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
                 .toList(),
-            TestCluster.newBuilder().addClientRole(Role.ROLE_CHANGEFEED));
+            ExtendedSimulation.createClusterBuilder(seed).addClientRole(Role.ROLE_CHANGEFEED));
     Scenario scenario =
         new Scenario(
             seed,

@@ -101,7 +101,8 @@ public final class Simulation {
             seed,
             Behaviors.getNames().stream()
                 .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
-                .toList());
+                .toList(),
+            ExtendedSimulation.createClusterBuilder(seed));
     RunResult result = ExtendedSimulation.createSimulation(scenario, traceOptions).runScenario();
     return result.failure() == null && seed % SEEDS_PER_DURABILITY_RUN == 0
         ? result.appendResult(new DurabilitySimulation(seed, traceOptions).runScenario())
