@@ -93,17 +93,7 @@ class ConsumerFaultIT {
   @Test
   void theManualsPipelineRepeatsTheLinesOfAFailedFirstRun() throws Exception {
     registerPrescriptions(3);
-    Files.copy(cluster.genesis, directory.resolve("genesis.json"));
-    Files.copy(cluster.root.resolve("changefeed.key"), directory.resolve("changefeed.key"));
-    String manual =
-        Files.readString(Path.of(System.getProperty("cordon.root"), "docs/change-feed.md"));
-    int start = manual.lastIndexOf("```sh", manual.indexOf("| bill")) + "```sh".length();
-    // The script takes the Java command from its arguments, without the subcommand's three.
-    String script =
-        "java=(\"${@:1:$#-3}\"); cordon() { \"${java[@]}\" \"$@\"; }; cd "
-            + directory
-            + "; bill() { cat >billed; [ -e ready ]; }"
-            + manual.substring(start, manual.indexOf("```", start));
+    String script = createPipelineScript("cat >billed; [ -e ready ]");
 
     assertThat(awaitExit(startCommand("changefeed", "bash", "-c", script, "-"))).isEqualTo(1);
     List<String> firstLines = Files.readAllLines(directory.resolve("billed"));
@@ -111,6 +101,35 @@ class ConsumerFaultIT {
     assertThat(awaitExit(startCommand("changefeed", "bash", "-c", script, "-"))).isZero();
 
     assertThat(Files.readAllLines(directory.resolve("billed"))).isNotEmpty().isEqualTo(firstLines);
+  }
+
+  /** The reader starts the second run itself, after the first run's command has ended. */
+  @Test
+  void theManualsPipelineRefusesAnOverlappingRun() throws Exception {
+    registerPrescriptions(3);
+    String script =
+        createPipelineScript(
+            "cat >/dev/null; echo run >>runs; [ -n \"$NESTED\" ]"
+                + " || ! NESTED=1 bash -c \"$BASH_EXECUTION_STRING\" - \"${arguments[@]}\" 9>&-");
+
+    assertThat(awaitExit(startCommand("changefeed", "bash", "-c", script, "-"))).isZero();
+
+    assertThat(Files.readAllLines(directory.resolve("runs"))).hasSize(1);
+  }
+
+  private String createPipelineScript(String readerCommands) throws IOException {
+    Files.copy(cluster.genesis, directory.resolve("genesis.json"));
+    Files.copy(cluster.root.resolve("changefeed.key"), directory.resolve("changefeed.key"));
+    String manual =
+        Files.readString(Path.of(System.getProperty("cordon.root"), "docs/change-feed.md"));
+    int start = manual.lastIndexOf("```sh", manual.indexOf("| bill")) + "```sh".length();
+    // The script takes the Java command from its arguments, without the subcommand's three.
+    return "arguments=(\"$@\"); java=(\"${@:1:$#-3}\"); cordon() { \"${java[@]}\" \"$@\"; }; cd "
+        + directory
+        + "; bill() { "
+        + readerCommands
+        + "; }"
+        + manual.substring(start, manual.indexOf("```", start));
   }
 
   @Test
