@@ -49,7 +49,17 @@ Three slow correct hosts share six groups with four hostile members under `flood
 | None | Not in 25 s | Seven requests in all |
 
 The lower budget moves the displacement beyond the test's end and fails requests for longer, so it was not kept. Without handovers, the attack tests passed, because two correct hosts serve each batch.
-But a member that no holder serves then gets complaints, and its voters get none. Deleting them needs another exemption for that member, and is the next thing to try.
+But a member that no holder serves then gets complaints, and its voters get none. Deleting them needs another exemption for that member.
+
+A later attempt kept that exemption: a witness started no handover for a domain that had been *served* over 8 KiB/s. The figures are displaced members of 18, with learners, 9 and 24 s into the attack.
+
+| the hosts' slowdown | 7 | 8, as in the test | 9 |
+|---|---|---|---|
+| **Unchanged** | 18; 18 | 18; 18 | 18; 18 |
+| That limit | 0; 6 | 0; 18 | 15; 18 |
+| No handover at all | 0; 1 | 0; 3 | 0; 18 |
+
+It made the expected failure pass, which ends after 9 s, and was not kept: it only postpones the displacement, and a member that only witnesses supply would get less. The last row shows that the hostile batches and probes suffice to saturate those hosts.
 
 ## `one-survivor`
 
