@@ -9,9 +9,11 @@ import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.StoreFiles;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.proto.ChangeRun;
+import io.cordon.replica.proto.ReplicaRecord;
 import io.cordon.replica.proto.SnapshotManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -96,11 +98,10 @@ public final class ChangeHistoryChecker {
   }
 
   private void checkCompleteCopies(SimulatedHost host) {
-    long[] snapshotHeights = readSnapshotHeights(host);
     List<BitSet> heightsByObject = readDurableHeights(host);
     for (ReplicaStatus copy : listCopies(host)) {
       if (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE) {
-        long height = Math.min(snapshotHeights[copy.getObject()], copy.getExecutedHeight());
+        long height = Math.min(readSnapshotHeight(host, copy), copy.getExecutedHeight());
         BitSet missing = listChangeHeights(copy.getObject()).get(0, (int) height + 1);
         missing.andNot(heightsByObject.get(copy.getObject()));
         Invariant.CHANGE_HISTORY_IS_DURABLE.checkCondition(
@@ -129,16 +130,25 @@ public final class ChangeHistoryChecker {
     return heights;
   }
 
-  private long[] readSnapshotHeights(SimulatedHost host) {
-    long[] heights = new long[objectCount];
-    host.getSnapshotStorage().listKeys(Table.REPLICA_STATE).stream()
-        .map(host.getSnapshotStorage()::getExisting)
-        .map(value -> Messages.parseTrusted(SnapshotManifest.parser(), value))
-        .forEach(
-            snapshot ->
-                heights[snapshot.getObject()] =
-                    Math.max(heights[snapshot.getObject()], snapshot.getCheckpoint().getHeight()));
-    return heights;
+  /**
+   * The host can also have a retired copy with a later snapshot, which says nothing about the
+   * blocks that {@code copy} computes again after a crash. Both stores use one key for a copy.
+   */
+  private static long readSnapshotHeight(SimulatedHost host, ReplicaStatus copy) {
+    long height = 0;
+    for (StorageKey key : host.getSnapshotStorage().listKeys(Table.REPLICA_STATE)) {
+      SnapshotManifest snapshot =
+          Messages.parseTrusted(
+              SnapshotManifest.parser(), host.getSnapshotStorage().getExisting(key));
+      boolean isOtherCopy =
+          host.getLogStorage().get(key) instanceof ByteString record
+              && Messages.parseTrusted(ReplicaRecord.parser(), record).getReplicaId()
+                  != copy.getReplicaId();
+      if (snapshot.getObject() == copy.getObject() && !isOtherCopy) {
+        height = Math.max(height, snapshot.getCheckpoint().getHeight());
+      }
+    }
+    return height;
   }
 
   /** Returns for each object the heights of the blocks that a crash would leave. */
