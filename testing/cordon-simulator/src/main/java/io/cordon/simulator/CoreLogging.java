@@ -30,7 +30,8 @@ final class CoreLogging {
     logger.setLevel(Level.INFO);
   }
 
-  private static Logger getLogger() {
+  /** While one thread initializes SLF4J, others would get substitute loggers. */
+  private static synchronized Logger getLogger() {
     return (Logger) LoggerFactory.getLogger("io.cordon");
   }
 }
