@@ -50,7 +50,8 @@ final class AnswerValidator {
     if (exemption.hasOverlapping()) {
       return Reservations.areConflicting(
               probed.getReservation().getReservation(), exemption.getOverlapping().getReservation())
-          && context.isValidReservation(batch.getObject(), exemption.getOverlapping());
+          && context.isValidReservation(
+              batch.getObject(), batch.getProposerReplicaId(), exemption.getOverlapping());
     }
     int index = exemption.getRequestIndex();
     if (index < 0 || index >= batch.getRequestsCount()) {

@@ -31,13 +31,14 @@ public record ProbeContext(
     LocalClusterState clusterState,
     BiConsumer<Integer, ProbeMessage.Builder> sender,
     DoubleSupplier saturation,
-    RequesterBudget requesterBudget) {
+    RequesterBudget requesterBudget,
+    SignatureSchedule signatureSchedule) {
   public ProbeContext(
       HostContext host,
       LocalClusterState clusterState,
       BiConsumer<Integer, ProbeMessage.Builder> sender,
       DoubleSupplier saturation) {
-    this(host, clusterState, sender, saturation, new RequesterBudget());
+    this(host, clusterState, sender, saturation, new RequesterBudget(), new SignatureSchedule());
   }
 
   /** Returns whether this host is short of processor time. */
@@ -107,9 +108,10 @@ public record ProbeContext(
             signed.getSignature());
   }
 
-  boolean isValidReservation(int object, SignedReservation signed) {
+  /** Returns whether the host of {@code replicaId} has signed it, for any of its objects. */
+  boolean isValidReservation(int object, long replicaId, SignedReservation signed) {
     return isSignedBy(
-        findReplica(object, signed.getReservation().getReplicaId()),
+        findReplica(object, replicaId),
         Purpose.PROBE_RESERVATION,
         signed.getReservation(),
         signed.getSignature());

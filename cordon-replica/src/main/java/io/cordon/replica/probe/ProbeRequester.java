@@ -246,14 +246,19 @@ public final class ProbeRequester {
 
   private void reserveBatch(ByteString digest, Batch batch, long round) {
     if (nextFreeRound <= round) {
-      Reservation reservation = Reservations.createReservation(batch, digest, nextFreeRound);
-      nextFreeRound += reservation.getRoundCount();
+      Reservation reservation =
+          context
+              .signatureSchedule()
+              .allocateIndexes(Reservations.createReservation(batch, digest, nextFreeRound));
+      nextFreeRound = reservation.getFirstRound() + reservation.getRoundCount();
       ProbedBatch probed =
           ProbedBatch.newBuilder()
               .setBatch(batch)
               .setReservation(context.signReservation(reservation))
               .build();
-      reservedBatches.putFirst(digest, new Reserved(probed, round + RENEWAL_ROUNDS));
+      reservedBatches.putFirst(
+          digest,
+          new Reserved(probed, Math.max(round, reservation.getFirstRound()) + RENEWAL_ROUNDS));
     }
   }
 

@@ -7,7 +7,10 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 
-/** The rules for the ranges of rounds that a proposer reserves for its probed batches. */
+/**
+ * The rules for the ranges that a proposer reserves for its probed batches: rounds of its object,
+ * and signature indexes of its host.
+ */
 public final class Reservations {
   /**
    * A witness demands a vote for this many rounds from the reservation's first. At 32 rounds a
@@ -20,6 +23,9 @@ public final class Reservations {
 
   private static final int REQUESTS_PER_ROUND = 64;
   private static final int KIB_PER_ROUND = 16;
+
+  /** A reservation can take the signature indexes that this many earlier rounds left unused. */
+  private static final int SIGNATURE_BURST_ROUNDS = 32;
 
   private Reservations() {}
 
@@ -36,25 +42,56 @@ public final class Reservations {
         .setBatchDigest(digest)
         .setFirstRound(firstRound)
         .setRoundCount(Math.max(MIN_ROUNDS, roundCount))
+        .setFirstSignatureIndex(firstRound * REQUESTS_PER_ROUND)
+        .setSignatureCount(batch.getRequestsCount())
         .build();
+  }
+
+  static long getMinSignatureIndex(long firstRound) {
+    return Math.max(0, firstRound - SIGNATURE_BURST_ROUNDS) * REQUESTS_PER_ROUND;
+  }
+
+  static long getRound(long signatureIndex) {
+    return signatureIndex / REQUESTS_PER_ROUND;
   }
 
   /** Checks all that a member needs before it authenticates the requests of {@code probed}. */
   static boolean isValidBatch(ProbeContext context, int object, ProbedBatch probed) {
     Batch batch = probed.getBatch();
     Reservation reservation = probed.getReservation().getReservation();
+    long firstIndex = reservation.getFirstSignatureIndex();
     return batch.getObject() == object
         && batch.getRequestsCount() > 0
         && Batches.isWithinLimits(batch)
+        && firstIndex >= getMinSignatureIndex(reservation.getFirstRound())
+        && getRound(firstIndex) <= reservation.getFirstRound()
         && reservation.equals(
-            createReservation(batch, MessageDigests.hashBatch(batch), reservation.getFirstRound()))
-        && context.isValidReservation(object, probed.getReservation());
+            createReservation(batch, MessageDigests.hashBatch(batch), reservation.getFirstRound())
+                .toBuilder()
+                .setFirstSignatureIndex(firstIndex)
+                .build())
+        && context.isValidReservation(object, reservation.getReplicaId(), probed.getReservation());
   }
 
+  /** One host must have signed both. */
   static boolean areConflicting(Reservation first, Reservation second) {
-    return first.getReplicaId() == second.getReplicaId()
-        && first.getFirstRound() < second.getFirstRound() + second.getRoundCount()
-        && second.getFirstRound() < first.getFirstRound() + first.getRoundCount()
-        && !first.equals(second);
+    boolean sharesRounds =
+        first.getReplicaId() == second.getReplicaId()
+            && areOverlapping(
+                first.getFirstRound(),
+                first.getRoundCount(),
+                second.getFirstRound(),
+                second.getRoundCount());
+    boolean sharesIndexes =
+        areOverlapping(
+            first.getFirstSignatureIndex(),
+            first.getSignatureCount(),
+            second.getFirstSignatureIndex(),
+            second.getSignatureCount());
+    return (sharesRounds || sharesIndexes) && !first.equals(second);
+  }
+
+  private static boolean areOverlapping(long start, int length, long otherStart, int otherLength) {
+    return start < otherStart + otherLength && otherStart < start + length;
   }
 }

@@ -3,6 +3,7 @@ package io.cordon.replica.probe;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbeMessage;
@@ -13,6 +14,7 @@ import io.cordon.replica.proto.StopReason;
 import io.cordon.replica.proto.VoteExemption;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -181,18 +183,31 @@ public final class Responder {
           || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
         return;
       }
-      for (Accepted other : reservations.values()) {
-        if (Reservations.areConflicting(reservation, other.reservation.getReservation())) {
-          sendExemption(
-              host, reservation, VoteExemption.newBuilder().setOverlapping(other.reservation));
-          return;
-        }
+      if (findConflict(probed.getReservation()) instanceof SignedReservation other) {
+        sendExemption(host, reservation, VoteExemption.newBuilder().setOverlapping(other));
+      } else {
+        checkMemory(host, probed);
       }
-      checkMemory(host, probed);
       return;
     }
     accepted.witnessHosts.put(context.getRoster().getDomainOf(host), host);
     sendRejections(accepted);
+  }
+
+  /** Without a conflict, the signature indexes of the valid {@code signed} are taken. */
+  private @Nullable SignedReservation findConflict(SignedReservation signed) {
+    Reservation reservation = signed.getReservation();
+    for (Reservation other : reservations.keySet()) {
+      if (other.getReplicaId() == reservation.getReplicaId()
+          && Reservations.areConflicting(reservation, other)) {
+        return reservations.get(other).reservation;
+      }
+    }
+    Member proposer =
+        Objects.requireNonNull(context.findReplica(copy.getObject(), reservation.getReplicaId()));
+    return context
+        .signatureSchedule()
+        .acceptOrFindConflict(proposer.getHost(), signed, this::isCurrent);
   }
 
   /** An exempted reservation is dropped, so that a later witness gets a current proof. */

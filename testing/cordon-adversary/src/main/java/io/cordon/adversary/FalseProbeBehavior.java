@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.probe.Reservations;
+import io.cordon.replica.probe.SignatureSchedule;
 import io.cordon.replica.proto.Gap;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ProbeRequest;
@@ -37,6 +38,7 @@ final class FalseProbeBehavior implements Behavior {
 
   private final AttackContext attack;
   private final HostileProposer proposer;
+  private final SignatureSchedule signatureSchedule = new SignatureSchedule();
 
   /** By object, the batch that the own member voted for in the previous interval. */
   private final Map<Integer, Batch> talliedBatches = new HashMap<>();
@@ -110,7 +112,8 @@ final class FalseProbeBehavior implements Behavior {
 
   private ProbedBatch reserveBatch(Member self, Batch batch, long firstRound) {
     Reservation reservation =
-        Reservations.createReservation(batch, MessageDigests.hashBatch(batch), firstRound);
+        signatureSchedule.allocateIndexes(
+            Reservations.createReservation(batch, MessageDigests.hashBatch(batch), firstRound));
     ProbedBatch.Builder probed = ProbedBatch.newBuilder().setBatch(batch);
     probed
         .getReservationBuilder()
