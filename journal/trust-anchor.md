@@ -103,3 +103,32 @@ By a model that wrote neither the code nor the proof, from reading. **Accepted f
 If a quorum Q of the epoch had to attest its last statement, that record would be invalid, and a genuine one would differ from it. A fork of 39 or 40 domains would then need a cluster of about twice the size.
 That needs no clock and no operator, because the log already needs Q domains. The genesis file would have to state the rule, since released records have f + 1 attestations.
 Each epoch would take Q signatures, and its validators would have to stay until they have signed. It stops forged epochs and exclusions. A receipt within the outdated epoch still needs only f + 2 keys.
+
+## A quorum ends an epoch
+
+The review's fix is built, for genesis files of version 5. It matters without growth too: one exclusion of 40 domains lowers f to 12, and after the readmission 13 hostile domains could fork that epoch for any party with an older anchor.
+Now they would need 26 keys, which f reaches at 79 domains.
+
+| threshold | outcome |
+|---|---|
+| Q | Not live, on paper. Hostile domains complete the certificate in private and show it only to a correct domain that the commit removes, which then stops before it has attested. The other Q - 1 can never end the epoch. |
+| Q less the number of departing domains | The forger chooses that number, up to Q - f - 1 |
+| Q - 1, with at most one running domain that departs | Chosen. The log already limited a change to one domain, unless it has `--allow-loss`. Domains that are down can still be removed together, since they are among the f. |
+| A majority of the domains | On paper, as live, with six departures of 40. It protects only up to 64 domains. |
+
+Two liveness bugs showed in the first version, and `EpochQuorumTest` failed for each:
+
+- Hostile domains can create blocks and withhold valid attestations. With two correct domains down, the DAG then grew without a commit, and so without pruning. Validators now stop 64 rounds after the decision, and the epoch ends when a domain returns.
+- A domain did not count the attestation in its own announcements. Exactly Q - 1 correct domains, all in a cold start, then each had one too few. The same was possible with f + 1.
+
+**Cost.** An epoch change of 40 domains has 26 signatures in place of 14, in each chain, record and verification. After 1,000 changes, `epochs.json` has 5.2 MB, so `ReceiptSizeTest` allows 5.5 MB in place of 4. The epoch ends at the 26th domain's attestation. All are sent in the round after the commit.
+With f hostile domains and two more that are down, it waits for one of those, as the log does if the hostile domains are silent. Nothing was measured on 400 machines.
+
+**What remains.**
+
+- Upgraded clusters keep f + 1, so `aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` stays an expected failure. Their released records must verify with the genesis file alone, and a forger would fork before any epoch that states a new rule.
+  Such a rule would protect only anchors from after the upgrade, and every client and verifier of 0.4.0 would reject the next epoch (C4). A restore into a new cluster gives the new rule.
+- Within its anchor's last epoch, a party still accepts certificates of f + 1 domains and receipts of f + 2, or of the count that includes excluded domains. So growth that raises f by two still needs a new `epochs.json`.
+- Claim 2 holds where f reaches an earlier Q - 1, as from four domains to seven.
+
+**Tests.** The vectors in `test-vectors/generated/epoch-ends` run in both verifiers.

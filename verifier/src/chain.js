@@ -32,6 +32,18 @@ export function getWitnessCount(membership) {
   return Math.trunc((countActiveDomains(membership) - 1) / 3) + 1;
 }
 
+/**
+ * Returns the number of attestations that end the epoch of `membership`.
+ *
+ * @param {Genesis} genesis
+ * @param {Membership} membership
+ */
+function getEpochEndCount(genesis, membership) {
+  const witnessCount = getWitnessCount(membership);
+  const quorum = countActiveDomains(membership) - (witnessCount - 1);
+  return genesis.format_version < 5 ? witnessCount : Math.max(witnessCount, quorum - 1);
+}
+
 /** @param {Membership} membership */
 export function countActiveDomains(membership) {
   return membership.domains.filter((_, index) => isActiveDomain(membership, index)).length;
@@ -50,7 +62,7 @@ export class EpochChain {
     this.last = genesis.membership;
     this.memberships = [this.last];
     for (const { certificate, membership } of changes) {
-      this.verifyMinimalCertificate(certificate, this.last);
+      this.verifyMinimalCertificate(certificate, this.last, getEpochEndCount(genesis, this.last));
       checkRule(
         "E1",
         membership.epoch === this.last.epoch + 1n,
@@ -138,7 +150,11 @@ export class EpochChain {
    * @param {CommitCertificate} certificate
    * @param {Membership} membership
    */
-  verifyCertificate({ statement, attestations }, membership) {
+  verifyCertificate(
+    { statement, attestations },
+    membership,
+    expectedCount = getWitnessCount(membership),
+  ) {
     checkRule(
       "C1",
       statement.epoch === membership.epoch,
@@ -161,7 +177,6 @@ export class EpochChain {
       }
     }
     const validCount = [...validityByDomain.values()].filter(Boolean).length;
-    const expectedCount = getWitnessCount(membership);
     checkRule(
       "C3",
       validCount >= expectedCount,
@@ -173,11 +188,11 @@ export class EpochChain {
    * @param {CommitCertificate} certificate
    * @param {Membership} membership
    */
-  verifyMinimalCertificate(certificate, membership) {
-    this.verifyCertificate(certificate, membership);
+  verifyMinimalCertificate(certificate, membership, expectedCount = getWitnessCount(membership)) {
+    this.verifyCertificate(certificate, membership, expectedCount);
     checkRule(
       "C4",
-      certificate.attestations.length === getWitnessCount(membership),
+      certificate.attestations.length === expectedCount,
       "certificate has surplus attestations",
     );
   }

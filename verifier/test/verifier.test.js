@@ -30,7 +30,13 @@ const cluster = readVectors("real-receipt");
 const epochText = readFileSync(join(generated.genesisFile, "../epochs.json"), "utf8");
 const readEpochs = () => parseEpochs(generated.genesis, epochText);
 
-for (const { genesis, vectors } of [generated, ownEpochs, cluster, readVectors("real-exclusion")]) {
+for (const { genesis, vectors } of [
+  generated,
+  ownEpochs,
+  cluster,
+  readVectors("real-exclusion"),
+  readVectors("generated/epoch-ends"),
+]) {
   const readKnownEpochs = vectors === generated.vectors ? readEpochs : undefined;
   for (const { name, broken_rule, record } of vectors) {
     const file = Buffer.from(record, "base64");

@@ -186,7 +186,7 @@ class GrownClusterTest {
     EpochChain chain = createChain();
     CertifiedNames names =
         certifyNames(authority).toBuilder()
-            .setCertificate(chain.getChanges().getLast().getCertificate())
+            .setCertificate(chain.minimizeCertificate(chain.getChanges().getLast().getCertificate()))
             .build();
     EpochFile.mergeEpochs(chain.withClientNames(names), genesisFile);
     assertThat(readChain().findClientName(clientId)).hasValue("shop");

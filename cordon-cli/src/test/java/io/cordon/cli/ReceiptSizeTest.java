@@ -88,7 +88,8 @@ class ReceiptSizeTest {
     VerifiedState state = writeResponse(1_000, 1);
     EpochFile.writeEpochs(state.getChain(), directory.resolve("genesis.json"));
     assertThat(Files.size(directory.resolve("response.json"))).isLessThan(4_000);
-    assertThat(Files.size(directory.resolve("epochs.json"))).isLessThan(4_000_000);
+    // Each epoch has 26 attestations. With 14, its limit is 4,000 bytes, and each adds 125.
+    assertThat(Files.size(directory.resolve("epochs.json"))).isLessThan(5_500_000);
 
     String id = "x".repeat(64);
     PrescriptionRequest.Register terms =

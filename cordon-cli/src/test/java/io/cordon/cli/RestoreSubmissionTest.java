@@ -67,7 +67,8 @@ class RestoreSubmissionTest {
             List.of(
                 new ObjectStatus(
                     view.build(), 7, 0, 0, 4, List.of(), RedundancyLoss.getDefaultInstance())),
-            roster.getActiveDomains());
+            roster.getActiveDomains(),
+            /* quorumEndsEpochs= */ true);
     RunningCopyChecks.validateChange(context, change.build(), Map.of(0, holder.build()));
   }
 }

@@ -42,6 +42,27 @@ class HostRemovalTest {
     assertThat(applyChange(change)).matches(errorPattern);
   }
 
+  /** Seven domains, so Q - f - 1 is 2. */
+  @ParameterizedTest
+  @CsvSource({"4, ''", "5, 2 running domains would lose a majority of their standbys.*"})
+  void oneRunningDomainDepartsAtATimeIfAQuorumEndsEpochs(int genesisVersion, String errorPattern) {
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setProtocolVersion(genesisVersion)
+                .setDomains(7, 2)
+                .setObjects(1, 4));
+    driver.applyCommit();
+    OperatorChange.Builder change = OperatorChange.newBuilder().addAllowLossOfObjects(0);
+    for (int domain = 0; domain < 2; domain++) {
+      change
+          .addActionsBuilder()
+          .setRemoveDomain(driver.clusterState.getRoster().getDomain(domain).getName());
+    }
+
+    assertThat(applyChange(change.setAllowStall(true))).matches(errorPattern);
+  }
+
   @Test
   void theHostsOfAnObjectWithoutAQuorumAreRemovedOnlyIfOperatorsAcceptItsLoss() {
     OperatorChange.Builder change = createRemoval(convictMembers());

@@ -3,6 +3,7 @@ package io.cordon.evidence;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
@@ -56,7 +57,12 @@ final class Epochs {
       return chain.appendTrusted(
           EpochChange.newBuilder()
               .setMembership(membership)
-              .setCertificate(certifySummary(cluster, roster, summary, roster.getMaxFaulty() + 1))
+              .setCertificate(
+                  certifySummary(
+                      cluster,
+                      roster,
+                      summary,
+                      EpochTransition.getAttesterCount(cluster.getIdentity(), roster)))
               .build());
     } catch (InvalidMessageException e) {
       throw new AssertionError(e);

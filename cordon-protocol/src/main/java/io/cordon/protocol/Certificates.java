@@ -22,18 +22,25 @@ public final class Certificates {
   public static CommitCertificate minimizeCertificate(
       ClusterIdentity cluster, Roster roster, CommitCertificate certificate)
       throws InvalidMessageException {
+    return minimizeCertificate(cluster, roster, certificate, roster.getMaxFaulty() + 1);
+  }
+
+  static CommitCertificate minimizeCertificate(
+      ClusterIdentity cluster, Roster roster, CommitCertificate certificate, int requiredCount)
+      throws InvalidMessageException {
     if (certificate.getStatement().getEpoch() != roster.getEpoch()) {
       throw new InvalidMessageException(
           "certificate is of epoch %d, expected %d",
           certificate.getStatement().getEpoch(), roster.getEpoch());
     }
-    CommitCertificate minimal = selectAttestations(cluster, roster, certificate, roster::isStandby);
-    if (minimal.getAttestationsCount() <= roster.getMaxFaulty()) {
+    CommitCertificate minimal =
+        selectAttestations(cluster, roster, certificate, roster::isStandby, requiredCount);
+    if (minimal.getAttestationsCount() < requiredCount) {
       throw new InvalidMessageException(
           "certificate of commit %d has %d valid attestations, expected %d",
           certificate.getStatement().getCommitIndex(),
           minimal.getAttestationsCount(),
-          roster.getMaxFaulty() + 1);
+          requiredCount);
     }
     return minimal;
   }
@@ -44,17 +51,22 @@ public final class Certificates {
    */
   public static boolean isAttestedByActiveHosts(
       ClusterIdentity cluster, Roster roster, CommitCertificate certificate) {
-    return selectAttestations(cluster, roster, certificate, roster::isActiveHost)
+    int requiredCount = roster.getMaxFaulty() + 1;
+    return selectAttestations(cluster, roster, certificate, roster::isActiveHost, requiredCount)
             .getAttestationsCount()
-        > roster.getMaxFaulty();
+        == requiredCount;
   }
 
-  /** Returns {@code certificate} with at most f + 1 valid attestations of distinct domains. */
+  /**
+   * Returns {@code certificate} with at most {@code maxCount} valid attestations of distinct
+   * domains.
+   */
   private static CommitCertificate selectAttestations(
       ClusterIdentity cluster,
       Roster roster,
       CommitCertificate certificate,
-      IntPredicate isAttester) {
+      IntPredicate isAttester,
+      int maxCount) {
     ByteString digest = MessageDigests.hashStatement(certificate.getStatement());
     CommitCertificate.Builder minimal = certificate.toBuilder().clearAttestations();
     BitSet triedDomains = new BitSet();
@@ -68,7 +80,7 @@ public final class Certificates {
       if (cluster.isValidSignature(
           publicKey, Purpose.COMMIT_STATEMENT, digest, attestation.getSignature())) {
         minimal.addAttestations(attestation);
-        if (minimal.getAttestationsCount() > roster.getMaxFaulty()) {
+        if (minimal.getAttestationsCount() == maxCount) {
           break;
         }
       }
@@ -94,7 +106,14 @@ public final class Certificates {
   public static void verifyMinimalCertificate(
       ClusterIdentity cluster, Roster roster, CommitCertificate certificate)
       throws InvalidMessageException {
-    int validCount = minimizeCertificate(cluster, roster, certificate).getAttestationsCount();
+    verifyMinimalCertificate(cluster, roster, certificate, roster.getMaxFaulty() + 1);
+  }
+
+  static void verifyMinimalCertificate(
+      ClusterIdentity cluster, Roster roster, CommitCertificate certificate, int requiredCount)
+      throws InvalidMessageException {
+    int validCount =
+        minimizeCertificate(cluster, roster, certificate, requiredCount).getAttestationsCount();
     if (validCount != certificate.getAttestationsCount()) {
       throw new InvalidMessageException(
           "certificate has %d attestations, expected exactly %d",

@@ -62,7 +62,10 @@ public final class EpochChain {
       if (change.getMembership().getEpoch() > chain.getRoster().getEpoch()) {
         if (verifier != null) {
           Certificates.verifyMinimalCertificate(
-              verifier, chain.getRoster(), change.getCertificate());
+              verifier,
+              chain.getRoster(),
+              change.getCertificate(),
+              EpochTransition.getAttesterCount(verifier, chain.getRoster()));
         }
         chain = chain.appendTrusted(change);
       }

@@ -13,9 +13,31 @@ import java.util.List;
  * host that is active in {@code next}.
  */
 public record EpochTransition(Roster previous, Roster next) {
+  /** Q - 1 correct domains must attest, and a departing one can be stopped before it has. */
+  public static final int MAX_RUNNING_DEPARTURES = 1;
+
+  /** The rule is in the genesis file, because a forger could omit it from any later statement. */
+  public static boolean requiresQuorum(ClusterIdentity cluster) {
+    return ProtocolFeature.QUORUM_EPOCH_ENDS.isEnabled(cluster.getInitialProtocolVersion());
+  }
+
+  /**
+   * Returns the number of attestations that end the epoch of {@code roster}. With f + 1, any later
+   * increase of f lets the attacker fork the epoch for parties that know no later one.
+   */
+  public static int getAttesterCount(ClusterIdentity cluster, Roster roster) {
+    int quorumCount = requiresQuorum(cluster) ? roster.getQuorum() - MAX_RUNNING_DEPARTURES : 0;
+    return Math.max(roster.getMaxFaulty() + 1, quorumCount);
+  }
+
   /** Counts the domains of {@code previous} that do not retain the log. */
   public int countDepartingDomains() {
-    return (int) previous.getActiveDomains().stream().filter(domain -> !retainsLog(domain)).count();
+    return countDepartingDomains(previous.getActiveDomains());
+  }
+
+  /** Counts the {@code domains} that do not retain the log. */
+  public int countDepartingDomains(List<Integer> domains) {
+    return (int) domains.stream().filter(domain -> !retainsLog(domain)).count();
   }
 
   /** With at most this many departing domains, any Q domains include f + 1 that retain the log. */
@@ -34,7 +56,8 @@ public record EpochTransition(Roster previous, Roster next) {
         Certificates.minimizeCertificate(
             cluster,
             previous,
-            certificate.toBuilder().clearAttestations().addAllAttestations(retainingFirst).build());
+            certificate.toBuilder().clearAttestations().addAllAttestations(retainingFirst).build(),
+            getAttesterCount(cluster, previous));
     checkAttesters(minimal);
     return minimal;
   }

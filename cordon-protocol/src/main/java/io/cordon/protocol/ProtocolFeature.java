@@ -77,6 +77,9 @@ public enum ProtocolFeature {
   /** Domains outside a group hold complete copies of its object. */
   LEARNERS(4),
 
+  /** Q - 1 domains attest the end of an epoch. Only the genesis file's version enables it. */
+  QUORUM_EPOCH_ENDS(5),
+
   /** An added host is down until its domain reports it. */
   UNHEARD_HOSTS(5),
 

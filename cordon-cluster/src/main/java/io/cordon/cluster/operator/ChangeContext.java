@@ -4,6 +4,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.ClientActions;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
@@ -23,6 +24,7 @@ import java.util.List;
  * a certified state, and so make the same checks as the log.
  *
  * @param runningDomains the active domains that send blocks
+ * @param quorumEndsEpochs see {@link EpochTransition#requiresQuorum}
  */
 public record ChangeContext(
     Parameters parameters,
@@ -30,7 +32,8 @@ public record ChangeContext(
     GlobalState globalState,
     ClientStatus clients,
     List<ObjectStatus> objects,
-    List<Integer> runningDomains) {
+    List<Integer> runningDomains,
+    boolean quorumEndsEpochs) {
   /**
    * One object's members, ordered height, certified height (0 if unknown), the group size that
    * operators asked for, and the hosts of the members that have left since the settled checkpoint's
@@ -66,7 +69,8 @@ public record ChangeContext(
         state.groups.stream().map(group -> createStatus(state, group)).toList(),
         state.roster.getActiveDomains().stream()
             .filter(domain -> state.domains.get(domain).getLastHeardMs() >= minHeardMs)
-            .toList());
+            .toList(),
+        EpochTransition.requiresQuorum(state.cluster));
   }
 
   /** Returns what tools cannot derive from a certified state. Steady groups are omitted. */

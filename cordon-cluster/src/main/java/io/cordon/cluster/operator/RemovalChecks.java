@@ -138,6 +138,13 @@ record RemovalChecks(ChangeContext context, Roster roster) {
           "%d domains would lose a majority of their standbys, limit %d for one change; split the change, or apply set_standbys first",
           transition.countDepartingDomains(), transition.getMaxDepartingCount());
     }
+    // The other departing domains are among the f faulty ones, whose attestations are not needed.
+    int runningCount = transition.countDepartingDomains(context.runningDomains());
+    if (context.quorumEndsEpochs() && runningCount > EpochTransition.MAX_RUNNING_DEPARTURES) {
+      throw new InvalidMessageException(
+          "%d running domains would lose a majority of their standbys, limit %d for one change; split the change, or apply set_standbys first",
+          runningCount, EpochTransition.MAX_RUNNING_DEPARTURES);
+    }
   }
 
   /**

@@ -58,7 +58,9 @@ public final class Certifier {
     }
     recentAttestations.values().forEach(entries -> entries.forEach(this::checkAttestation));
     recentAttestations.forEach(
-        (domain, entries) -> entries.forEach(entry -> countAttestation(checkpoint, domain, entry)));
+        (domain, entries) ->
+            entries.forEach(
+                entry -> countAttestation(checkpoint, domain, entry, /* received= */ true)));
   }
 
   public void countAttestations(Block block) {
@@ -75,7 +77,7 @@ public final class Certifier {
     }
     checkAttestation(entry);
     for (LogCheckpoint checkpoint : List.copyOf(checkpoints)) {
-      countAttestation(checkpoint, domain, entry);
+      countAttestation(checkpoint, domain, entry, /* received= */ true);
     }
   }
 
@@ -104,8 +106,18 @@ public final class Certifier {
     }
   }
 
-  private void countAttestation(LogCheckpoint checkpoint, int domain, StatementAttestation entry) {
-    if (checkpoint.addAttestation(domain, entry)
+  /**
+   * Counts the attestation that this domain announces, and returns whether the certificate changed.
+   * Its blocks and announcements still carry that attestation.
+   */
+  public boolean countOwnAttestation(LogCheckpoint checkpoint, StatementAttestation entry) {
+    countAttestation(checkpoint, context.domain(), entry, /* received= */ false);
+    return certificateChanged;
+  }
+
+  private void countAttestation(
+      LogCheckpoint checkpoint, int domain, StatementAttestation entry, boolean received) {
+    if (checkpoint.addAttestation(domain, entry, received)
         && checkpoint.getAttestationCount() > roster.getMaxFaulty()) {
       checkpoints.subList(0, checkpoints.indexOf(checkpoint)).clear();
       discardedIndex = checkpoint.state.getCommitIndex() - 1;

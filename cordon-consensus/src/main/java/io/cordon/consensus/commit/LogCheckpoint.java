@@ -13,7 +13,9 @@ import io.cordon.protocol.proto.Attestation;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.Membership;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ public final class LogCheckpoint {
   public final @Nullable Membership nextMembership;
 
   private final Map<Integer, Attestation> attestationsByDomain = new TreeMap<>();
+
+  /**
+   * The domains whose attestation came in a block or a message, unlike this host's announced one.
+   */
+  private final Set<Integer> receivedDomains = new HashSet<>();
+
   private @Nullable ByteString encodedManifest;
 
   public LogCheckpoint(
@@ -53,13 +61,18 @@ public final class LogCheckpoint {
   }
 
   /** Records {@code entry} and returns true if it is the domain's first for this statement. */
-  boolean addAttestation(int domain, StatementAttestation entry) {
-    return entry.getStatementDigest().equals(statementDigest)
-        && attestationsByDomain.putIfAbsent(domain, entry.getAttestation()) == null;
+  boolean addAttestation(int domain, StatementAttestation entry, boolean received) {
+    if (!entry.getStatementDigest().equals(statementDigest)) {
+      return false;
+    }
+    if (received) {
+      receivedDomains.add(domain);
+    }
+    return attestationsByDomain.putIfAbsent(domain, entry.getAttestation()) == null;
   }
 
   public boolean isAttestedBy(int domain) {
-    return attestationsByDomain.containsKey(domain);
+    return receivedDomains.contains(domain);
   }
 
   public int getAttestationCount() {

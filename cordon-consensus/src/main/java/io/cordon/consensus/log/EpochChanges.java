@@ -17,6 +17,10 @@ final class EpochChanges {
   /** Returns {@code chain} with {@code next}, or null if {@code unverified} is insufficient. */
   static @Nullable EpochChain tryAppendChange(
       ClusterIdentity cluster, EpochChain chain, CommitCertificate unverified, Membership next) {
+    if (unverified.getAttestationsCount()
+        < EpochTransition.getAttesterCount(cluster, chain.getRoster())) {
+      return null;
+    }
     EpochChange.Builder change = EpochChange.newBuilder().setMembership(next);
     try {
       change.setCertificate(

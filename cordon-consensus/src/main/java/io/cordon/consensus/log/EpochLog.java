@@ -24,6 +24,9 @@ public final class EpochLog {
 
   static final int MAX_CHECKPOINT_INTERVAL_BYTES = 16 << 20;
 
+  /** The rounds after its decision in which the last commit's blocks reach every validator. */
+  private static final int MAX_FINAL_ROUNDS = 64;
+
   public final Committer committer;
   public final Dag dag;
   public final BlockIntake intake;
@@ -34,6 +37,7 @@ public final class EpochLog {
   private long checkpointRound;
   private long payloadBytesSinceCheckpoint;
   private @Nullable LogCheckpoint finalCheckpoint;
+  private long finalRound = Long.MAX_VALUE;
 
   EpochLog(
       HostContext context,
@@ -85,6 +89,7 @@ public final class EpochLog {
       certifier.addCheckpoint(checkpoint);
       if (outcome.nextMembership() != null) {
         finalCheckpoint = checkpoint;
+        finalRound = dag.getQuorumRound() + MAX_FINAL_ROUNDS;
       }
     }
   }
@@ -99,6 +104,14 @@ public final class EpochLog {
    */
   public @Nullable LogCheckpoint getFinalCheckpoint() {
     return finalCheckpoint;
+  }
+
+  /**
+   * Returns whether the epoch needs no further block. Hostile domains can create blocks and
+   * withhold their attestations, and nothing is pruned while the epoch waits for other attesters.
+   */
+  public boolean isComplete() {
+    return dag.getQuorumRound() >= finalRound;
   }
 
   /** Counts an attestation that is in no block, if it is a new one of the epoch's last commit. */

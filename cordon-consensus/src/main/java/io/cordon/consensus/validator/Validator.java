@@ -3,6 +3,7 @@ package io.cordon.consensus.validator;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.BlockForecast;
 import io.cordon.consensus.LogApplication;
+import io.cordon.consensus.commit.Certifier;
 import io.cordon.consensus.commit.Committer;
 import io.cordon.consensus.commit.LogCheckpoint;
 import io.cordon.consensus.dag.Block;
@@ -269,7 +270,8 @@ public final class Validator {
     if (stopped
         || coldStart != null
         || replicator.isProposalOutstanding()
-        || current.getEpoch() != log.getChain().getRoster().getEpoch()) {
+        || current.getEpoch() != log.getChain().getRoster().getEpoch()
+        || current.isComplete()) {
       return NO_TIMER;
     }
     long quorumRound = current.dag.getQuorumRound();
@@ -393,7 +395,11 @@ public final class Validator {
     if (log.getCurrent().getFinalCheckpoint() instanceof LogCheckpoint last
         && !last.isAttestedBy(context.domain())
         && replicator.isFinalCommitStored(last.state.getCommitIndex())) {
-      announcement.setFinalAttestation(log.getCurrent().certifier.signStatement(last));
+      Certifier certifier = log.getCurrent().certifier;
+      announcement.setFinalAttestation(certifier.signStatement(last));
+      if (certifier.countOwnAttestation(last, announcement.getFinalAttestation())) {
+        log.scheduleCommits();
+      }
     }
     return ConsensusMessage.newBuilder().setAnnouncement(announcement);
   }

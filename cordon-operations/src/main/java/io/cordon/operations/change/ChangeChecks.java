@@ -9,6 +9,7 @@ import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
 import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -274,6 +275,7 @@ public record ChangeChecks(boolean force) {
             List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
             state.getLogTimeMs()),
         objects,
-        runningDomains);
+        runningDomains,
+        EpochTransition.requiresQuorum(cluster));
   }
 }

@@ -75,7 +75,8 @@ public final class RunningCopyChecks {
             context.globalState().toBuilder().addAllDownHosts(silentHosts).build(),
             context.clients(),
             context.objects(),
-            context.runningDomains())
+            context.runningDomains(),
+            context.quorumEndsEpochs())
         .validateChange(change);
   }
 

@@ -32,7 +32,8 @@ class ClientLimitTest {
             GlobalState.newBuilder().setOperators(cluster.getGenesis().getOperators()).build(),
             new ChangeContext.ClientStatus(List.of(), enrolled, 0),
             List.of(),
-            cluster.getRoster().getActiveDomains());
+            cluster.getRoster().getActiveDomains(),
+            /* quorumEndsEpochs= */ true);
     List<OperatorChange> parts =
         IntStream.range(0, 2_001).mapToObj(ClientLimitTest::createPart).toList();
 

@@ -142,7 +142,8 @@ class RunningCopyChecksTest {
             GlobalState.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(object),
-            roster.getActiveDomains());
+            roster.getActiveDomains(),
+            /* quorumEndsEpochs= */ true);
     RunningCopyChecks.validateChange(context, change.build(), statuses);
   }
 

@@ -14,7 +14,9 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClientDirectory;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -64,38 +66,51 @@ final class SampleRecords {
   /** Above 2^53, which a verifier with floating-point numbers would round. */
   private static final long FIRST_REPLICA_ID = (1L << 60) + 1;
 
-  final TestCluster keys =
-      TestCluster.newBuilder()
-          .setProtocolVersion(2)
-          .setHostCounts(1, 4, 1, 1, 1, 1, 1)
-          .setReplicaCounts(5, 5, 5)
-          // The committed vectors sign these values, so they do not follow the defaults.
-          .setParameters(
-              Parameters.newBuilder()
-                  .setRoundIntervalMs(20)
-                  .setIdleRoundIntervalMs(100)
-                  .setSuspicionTimeoutMs(4_000)
-                  .setGracePeriodMs(20_000)
-                  .setPurgatoryMs(30_000)
-                  .setCheckpointIntervalMs(1_000)
-                  .setMaxRequestLifetimeMs(30_000)
-                  .setBatchLifetimeMs(5_000)
-                  .setViewWindowMs(10_000)
-                  .build())
-          .setScheme(Ed25519.INSTANCE)
-          .customizeGenesis(
-              genesis -> {
-                genesis.setName("vectors é€").getClientsBuilder(1).setRateLimit(300);
-                genesis.getParametersBuilder().clearSpareCount();
-              })
-          .build();
-  final MessageSigner signer = new MessageSigner(keys, _ -> true);
-  final BatchExecutor executor =
-      new BatchExecutor(keys.getIdentity(), new RequestAuthenticator(keys.getIdentity()));
+  final TestCluster keys;
+  final MessageSigner signer;
+  final BatchExecutor executor;
   final List<ExecutionInput> inputs = new ArrayList<>();
   final List<ExecutedBatch> outputs = new ArrayList<>();
 
+  private static TestCluster createKeys(int genesisVersion) {
+    return TestCluster.newBuilder()
+        .setProtocolVersion(2)
+        .setHostCounts(1, 4, 1, 1, 1, 1, 1)
+        .setReplicaCounts(5, 5, 5)
+        // The committed vectors sign these values, so they do not follow the defaults.
+        .setParameters(
+            Parameters.newBuilder()
+                .setRoundIntervalMs(20)
+                .setIdleRoundIntervalMs(100)
+                .setSuspicionTimeoutMs(4_000)
+                .setGracePeriodMs(20_000)
+                .setPurgatoryMs(30_000)
+                .setCheckpointIntervalMs(1_000)
+                .setMaxRequestLifetimeMs(30_000)
+                .setBatchLifetimeMs(5_000)
+                .setViewWindowMs(10_000)
+                .build())
+        .setScheme(Ed25519.INSTANCE)
+        .customizeGenesis(
+            genesis -> {
+              genesis
+                  .setFormatVersion(genesisVersion)
+                  .setName("vectors é€")
+                  .getClientsBuilder(1)
+                  .setRateLimit(300);
+              genesis.getParametersBuilder().clearSpareCount();
+            })
+        .build();
+  }
+
   SampleRecords() {
+    this(Limits.MIN_GENESIS_FORMAT_VERSION);
+  }
+
+  SampleRecords(int genesisVersion) {
+    keys = createKeys(genesisVersion);
+    signer = new MessageSigner(keys, _ -> true);
+    executor = new BatchExecutor(keys.getIdentity(), new RequestAuthenticator(keys.getIdentity()));
     ClientDirectory clients =
         new ClientDirectory(keys.getGenesis(), keys.getIdentity().getInitialConfig());
     ObjectState state = ObjectState.EMPTY;
@@ -207,7 +222,9 @@ final class SampleRecords {
     EpochChange change =
         EpochChange.newBuilder()
             .setMembership(next)
-            .setCertificate(certifySummary(roster, summary))
+            .setCertificate(
+                certifySummary(
+                    roster, summary, EpochTransition.getAttesterCount(keys.getIdentity(), roster)))
             .build();
     return Stream.concat(epochs.stream(), Stream.of(change)).toList();
   }
@@ -284,6 +301,11 @@ final class SampleRecords {
   }
 
   CommitCertificate certifySummary(Roster roster, StateSummary.Builder summary) {
+    return certifySummary(roster, summary, roster.getMaxFaulty() + 1);
+  }
+
+  private CommitCertificate certifySummary(
+      Roster roster, StateSummary.Builder summary, int attesterCount) {
     CommitStatement statement =
         CommitStatement.newBuilder()
             .setEpoch(roster.getEpoch())
@@ -292,7 +314,7 @@ final class SampleRecords {
             .setSummary(summary)
             .build();
     CommitCertificate.Builder certificate = CommitCertificate.newBuilder().setStatement(statement);
-    for (int domain : roster.getActiveDomains().subList(0, roster.getMaxFaulty() + 1)) {
+    for (int domain : roster.getActiveDomains().subList(0, attesterCount)) {
       certificate.addAttestations(
           createAttestation(roster.getStandbys(domain).getLast(), statement));
     }

@@ -39,6 +39,11 @@ final class VectorFiles {
         directory.resolve(ReadmissionVectors.DIRECTORY_NAME),
         readmitted.identity,
         readmitted.vectors);
+    EpochEndVectors epochEnds = new EpochEndVectors();
+    writeDirectory(
+        directory.resolve(EpochEndVectors.DIRECTORY_NAME),
+        epochEnds.samples.keys.getIdentity(),
+        epochEnds.vectors);
   }
 
   private static void writeDirectory(

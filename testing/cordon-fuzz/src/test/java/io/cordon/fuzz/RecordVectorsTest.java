@@ -49,7 +49,7 @@ class RecordVectorsTest {
     try (Stream<Path> files = Files.walk(directory)) {
       names = files.filter(Files::isRegularFile).map(directory::relativize).toList();
     }
-    assertThat(names).hasSize(14);
+    assertThat(names).hasSize(16);
     for (Path name : names) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
@@ -134,8 +134,15 @@ class RecordVectorsTest {
   }
 
   @Test
+  void aGenesisFileOfVersion5RejectsAForkFromBeforeAnIncreaseOfF() throws Exception {
+    for (RecordVectors.Vector vector : new EpochEndVectors().vectors) {
+      assertVerdict(createChecker("generated/" + EpochEndVectors.DIRECTORY_NAME), vector);
+    }
+  }
+
+  @Test
   @ExpectedFailure(
-      reason = "Nothing in the genesis file or the record shows that f has risen",
+      reason = "Under a genesis file of an earlier release, f + 1 domains end an epoch",
       messagePattern = "rejection of a forked epoch")
   void aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile() throws Exception {
     ByteString record = listGrowthVectors().getLast().record();
