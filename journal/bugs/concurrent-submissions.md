@@ -8,4 +8,10 @@
 
 **Test.** `LocalClusterIT.onlyOneOfTwoConcurrentSubmissionsSucceeds`.
 
-**Cost.** 9 bytes in each record, from protocol version 5. The id is unsigned, so a hostile validator can alter it. That changes only the exit status, and the message still says that the change was applied.
+**Cost.** 9 bytes in each record, from protocol version 5.
+
+**A copy without an id.** A model found that a call also exited 0 if the applied copy had no id, as one from 0.4.0 or from a hostile host that removed it. Under protocol version 5 it now exits 1.
+`LocalClusterIT.aSubmissionFailsIfACopyWithoutAnIdWasApplied` failed without that.
+
+**Exit 1 for an applied change is the promised result.** The manual promises exit 0 only for the call that applied the change. A repeat after a timeout did not apply it, and `OperationsIT` requires exit 1 with "already applied".
+A hostile host that alters the id is another caller: every host receives the operators' signatures, so it could submit them under any id or signature of its own. The message says that the change was applied.

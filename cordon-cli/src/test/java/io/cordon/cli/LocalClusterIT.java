@@ -2,6 +2,8 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.client.ClientOptions;
@@ -12,6 +14,7 @@ import io.cordon.manager.ChildJvms;
 import io.cordon.operations.change.ChangeChecks;
 import io.cordon.operations.change.ChangeFiles;
 import io.cordon.operations.change.ChangeSubmitter;
+import io.cordon.protocol.proto.SignedOperatorChange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -25,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -149,12 +153,7 @@ class LocalClusterIT {
     Path change = directory.resolve("change.json");
     Files.writeString(
         change, "{\"change\": {\"actions\": [{\"put_client\": {\"id\": 0, \"revoked\": true}}]}}");
-    for (int operator = 0; operator < 2; operator++) {
-      runCommand(
-              "change sign --genesis %s --key %s %s",
-              genesis, directory.resolve("operators/operator-" + operator + ".key"), change)
-          .assertExitCode(0);
-    }
+    signChange(genesis, change);
     CyclicBarrier start = new CyclicBarrier(2);
     Callable<Boolean> submission =
         () -> {
@@ -173,6 +172,55 @@ class LocalClusterIT {
       assertThat(executor.invokeAll(List.of(submission, submission)))
           .extracting(Future::resultNow)
           .containsExactlyInAnyOrder(true, false);
+    }
+  }
+
+  /** A hostile host, or a caller of 0.4.0, submits the second part first, without an id. */
+  @Test
+  @Timeout(120)
+  void aSubmissionFailsIfACopyWithoutAnIdWasApplied() throws Exception {
+    runCommand(
+            "init --domains 1 --objects 1 --replicas 1 --clients 2 --output %s --base-port %s",
+            directory, ReservedPorts.reservePorts(2))
+        .assertExitCode(0);
+    runCommand("cluster up --dir %s", directory).assertExitCode(0);
+    Path genesis = directory.resolve("genesis.json");
+    long expiryMs = System.currentTimeMillis() + 600_000;
+    String part =
+        "\"change\": {\"expiry_ms\": %d, \"actions\": [{\"put_client\": {\"id\": %d, \"name\": \"client-%<04d\", \"revoked\": true}}]}";
+    Path change =
+        Files.writeString(
+            directory.resolve("change.json"),
+            "{%s, \"further_parts\": [{%s}]}"
+                .formatted(part.formatted(expiryMs, 0), part.formatted(expiryMs, 1)));
+    signChange(genesis, change);
+    List<SignedOperatorChange> parts = ChangeFiles.readParts(change);
+    SignedOperatorChange.Builder copy = parts.getLast().toBuilder();
+    for (int operator = 0; operator < 2; operator++) {
+      copy.getSignaturesBuilder(operator).setKeyIndex(operator).clearPublicKey();
+    }
+
+    try (CordonClient client = CordonClient.connect(genesis, ClientOptions.DEFAULTS)) {
+      Consumer<String> progress =
+          line -> {
+            if (line.startsWith("Applied part 1")) {
+              assertThatCode(() -> client.submitOperatorChange(copy.build(), 30_000))
+                  .doesNotThrowAnyException();
+            }
+          };
+      ChangeSubmitter submitter = new ChangeSubmitter(client, genesis, 30_000, progress);
+
+      assertThatThrownBy(() -> submitter.submitParts(parts, new ChangeChecks(false)))
+          .hasMessageContaining("was applied");
+    }
+  }
+
+  private void signChange(Path genesis, Path change) {
+    for (int operator = 0; operator < 2; operator++) {
+      runCommand(
+              "change sign --genesis %s --key %s %s",
+              genesis, directory.resolve("operators/operator-" + operator + ".key"), change)
+          .assertExitCode(0);
     }
   }
 

@@ -80,6 +80,9 @@ public enum ProtocolFeature {
   /** Q - 1 domains attest the end of an epoch. Only the genesis file's version enables it. */
   QUORUM_EPOCH_ENDS(5),
 
+  /** The record of an operator change has the {@code submission_id} of the applied copy. */
+  SUBMISSION_IDS(5),
+
   /** An added host is down until its domain reports it. */
   UNHEARD_HOSTS(5),
 

@@ -8,6 +8,7 @@ import io.cordon.operations.EpochFileUpdater;
 import io.cordon.operations.Report;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
@@ -52,10 +53,15 @@ public record ChangeSubmitter(
     saveNewEpochs(client);
     long sequence = ChangeLedgers.getRecordedSequence(outcome);
     String error = outcome.getError();
-    // Before protocol version 5, the log records no id.
     long recordedId = outcome.getChange().getSubmissionId();
-    if (error.isEmpty() && recordedId != 0 && recordedId != submissionId) {
-      throw new IOException("change " + sequence + " was applied by a concurrent call");
+    boolean recordsIds =
+        recordedId != 0
+            || ProtocolFeature.SUBMISSION_IDS.isEnabled(history.state().getGlobalState());
+    if (error.isEmpty() && recordsIds && recordedId != submissionId) {
+      throw new IOException(
+          "change "
+              + sequence
+              + " was applied, from the copy of another call or of a host; do not repeat it");
     }
     return new Report(
         Json.createObject()
