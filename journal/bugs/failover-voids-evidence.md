@@ -64,3 +64,13 @@ The expected failure stays, because the liar's domain is not excluded. Without a
 By another model, from reading. **Accepted, as a choice between two promises.** Runs 1 and 2 have the same log, so no rule excludes the liar and spares every rolled-back domain.
 Run 2 needs the old disks of f + 1 domains. Without that fault the exemption could be deleted, but a mistaken restore would then exclude correct domains, which is worse than a liar that only loses its member.
 The one fix for both is the rejected certificate of the order in each header.
+
+## Third attempt
+
+By another model, on paper. Nothing was built.
+
+| option | outcome |
+|---|---|
+| Count evidence about heights that were ordered well before the restart, which both histories share | Sound, but it needs each object's height of some commits ago, and gains nothing. The attacker sees the correct domain's cold-start queries before its first block, and lies about the heights of those commits. |
+| Require more than f + 1 cold starts | A fork needs only 2Q − D domains that sign twice, which is f + 1 of 40. If only those restart, nothing is renumbered, and their headers of the lost history exclude them although they are correct. |
+| Let the accused show a certificate of the lost history | A correct signer lost it with its disk |

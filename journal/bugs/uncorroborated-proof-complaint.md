@@ -17,6 +17,9 @@ A proposer that needs proofs asks the other members to check. Each requests one 
 **Cost.** None while no receipt needs proofs. Otherwise each other member exchanges one message and one header with each holder every 2 s, and the increase starts about 2 s later. That load was not measured on 400 machines.
 
 **What remains.** Three hostile members of seven, or two of five, can still spread their object. Hostile learners can sign only for checks, and so keep proofs going. They could already do that by signing for 4 s in every 24 s.
+Both are expected failures: `ProofComplaintTest.twoHostileMembersAddNoLearner` and `StallingLearnerTest.learnersThatSignOnlyForChecksCauseProofsForAtMostThirtySeconds`.
+In the second, the other domains see one proposer that complains and asks for proofs, and learners that pass every check. One hostile proposer beside correct learners shows them the same, and must not spread its object.
+So a fix needs real requests through a second proposer, which the table rejects.
 
 **Tests.** `LearnerAttackTest.oneHostileMemberSpreadsItsObjectToNoFurtherDomain` was an expected failure. A second test also sends the request for checks.
 `StallingLearnerTest` passes unchanged, so proofs that learners cause still end within 30 s.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ClusterStateMachine;
 import io.cordon.execution.ObjectState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.gateway.Json;
@@ -84,6 +85,22 @@ class GrownClusterTest {
     EpochFile.writeEpochs(createChain(), genesisFile);
 
     runCommand("verify --genesis %s %s", genesisFile, backupDirectory).assertExitCode(0);
+  }
+
+  /** Domains 0 and 1 are compromised and removed in turn, and then sign a backup of epoch 1. */
+  @Test
+  @ExpectedFailure(
+      reason = "The keys of removed domains still certify the epochs in which they were active",
+      messagePattern = "exit code for a forged backup")
+  void aBackupThatRemovedDomainsForgedIsInvalid() throws Exception {
+    authority.resetDomain(0, /* removed= */ true, 2);
+    authority.resetDomain(1, /* removed= */ true, 2);
+    EpochFile.writeEpochs(createChain(), genesisFile);
+    writeBackup(forger);
+
+    assertThat(runCommand("verify --genesis %s %s", genesisFile, backupDirectory).exitCode())
+        .as("exit code for a forged backup")
+        .isNotZero();
   }
 
   @Test
@@ -186,7 +203,8 @@ class GrownClusterTest {
     EpochChain chain = createChain();
     CertifiedNames names =
         certifyNames(authority).toBuilder()
-            .setCertificate(chain.minimizeCertificate(chain.getChanges().getLast().getCertificate()))
+            .setCertificate(
+                chain.minimizeCertificate(chain.getChanges().getLast().getCertificate()))
             .build();
     EpochFile.mergeEpochs(chain.withClientNames(names), genesisFile);
     assertThat(readChain().findClientName(clientId)).hasValue("shop");

@@ -3,6 +3,7 @@ package io.cordon.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClusterIdentity;
@@ -15,6 +16,7 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,8 +37,22 @@ class ReadmissionReceiptTest {
     assertVerifiesAfterReadmissions(10);
   }
 
+  /** Earlier releases collected f + 2 domains, however many were excluded. */
+  @Test
+  @ExpectedFailure(
+      reason = "A receipt of an earlier release has too few signatures for the later f",
+      messagePattern = "--allow-unendorsed")
+  void aReceiptOfVersion4VerifiesAfterReadmissionsRaiseFByTwo() throws InvalidMessageException {
+    assertVerifiesAfterReadmissions(10, Endorsements::getRequiredDomainCount);
+  }
+
   private static void assertVerifiesAfterReadmissions(int domainCount)
       throws InvalidMessageException {
+    assertVerifiesAfterReadmissions(domainCount, Endorsements::getReceiptDomainCount);
+  }
+
+  private static void assertVerifiesAfterReadmissions(
+      int domainCount, ToIntFunction<Roster> signerCounter) throws InvalidMessageException {
     TestCluster cluster =
         TestCluster.newBuilder().setDomains(domainCount, 1).setObjects(1, 4).build();
     ScriptedAuthority authority = new ScriptedAuthority(cluster);
@@ -60,7 +76,7 @@ class ReadmissionReceiptTest {
                 signed,
                 endorsements,
                 state.getRoster(),
-                Endorsements.getReceiptDomainCount(state.getRoster()));
+                signerCounter.applyAsInt(state.getRoster()));
     VerifiableRecord record =
         new Outcome.Certified(cluster.signRequest(request), receipt, state).toRecord();
     for (int domain = REMAINING_DOMAIN_COUNT; domain < domainCount; domain++) {

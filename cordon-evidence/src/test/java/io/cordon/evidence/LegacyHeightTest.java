@@ -8,6 +8,7 @@ import io.cordon.evidence.proto.ClaimedEvidence;
 import io.cordon.evidence.proto.OfferStatus;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.ProofRecorder;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
@@ -48,6 +49,17 @@ class LegacyHeightTest {
     Evidence evidence = buildUncheckedEvidence();
     assertThat(checkClaim(evidence)).isEqualTo(OfferStatus.OFFER_STATUS_REJECTED);
     assertThat(verifier.verifyEvidence(evidence, chain).accusedHost()).isEqualTo(HOST);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Under an earlier release, a correct host could sign another result for a jar",
+      messagePattern = "status of a lie at a legacy height")
+  void aLieAtALegacyHeightIsCorroborated() {
+    createHistory(ObjectHistory.OTHER_DIGEST, 2);
+    assertThat(checkClaim(buildUncheckedEvidence()))
+        .as("status of a lie at a legacy height")
+        .isEqualTo(OfferStatus.OFFER_STATUS_ACCEPTED);
   }
 
   @Test

@@ -1,0 +1,40 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.protocol.Complaint;
+import org.junit.jupiter.api.Test;
+
+/** Members of a group of five complain falsely, for 30 s, that too few learners sign. */
+class ProofComplaintTest {
+  private final LogDriver driver = LogDriver.startGroup(13, 1, 5);
+
+  @Test
+  void oneHostileMemberAddsNoLearner() {
+    assertNoFurtherLearner(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "More than n - q members can complain falsely, and no other domain can check that",
+      messagePattern = "learner count")
+  void twoHostileMembersAddNoLearner() {
+    assertNoFurtherLearner(2);
+  }
+
+  private void assertNoFurtherLearner(int hostileCount) {
+    int initialCount = driver.clusterState.getGroup(0).getCandidatesCount();
+    long complaint = Complaint.createAboutLearners(0).encodeComplaint();
+    for (int step = 0; step < 30; step++) {
+      for (int domain : driver.getMemberDomains(0).subList(0, hostileCount)) {
+        driver.getPayload(domain).addComplaintReplicaIds(complaint);
+      }
+      driver.runFor(1_000);
+    }
+
+    assertThat(driver.clusterState.getGroup(0).getCandidatesCount())
+        .as("learner count")
+        .isEqualTo(initialCount);
+  }
+}
