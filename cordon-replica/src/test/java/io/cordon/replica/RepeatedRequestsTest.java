@@ -3,7 +3,6 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Request;
 import io.cordon.replica.host.InitialStateSource;
 import java.util.ArrayList;
@@ -23,9 +22,6 @@ class RepeatedRequestsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Repeats beyond the size of RecentRepeats are charged, which defers their client",
-      messagePattern = "repeats without a receipt")
   void thousandsOfNewlySignedRepeatsAllGetReceipts() {
     ReplicaHarness harness = new ReplicaHarness(4);
     Request.Builder request =

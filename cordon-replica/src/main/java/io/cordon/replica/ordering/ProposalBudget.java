@@ -2,7 +2,9 @@ package io.cordon.replica.ordering;
 
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.protocol.LruCache;
+import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.replica.host.ReplayFilter.RequestState;
@@ -12,8 +14,10 @@ import io.cordon.replica.store.BatchStore.StoredBatch;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,15 +93,27 @@ final class ProposalBudget {
 
   /** {@code own} is null unless the batch is a pending one of this proposer. */
   void recordExecuted(OrderEntry entry, ExecutedBatch executed, @Nullable PendingBatch own) {
-    lastUsefulBytes = repeats.countUsefulBytes(executed, entry.getLogTimeMs());
+    repeats.evictExpiredRepeats(entry.getLogTimeMs());
+    lastUsefulBytes = executed.newRequestBytes();
+    Set<Request> usefulRepeats = new HashSet<>();
+    for (Request repeat : executed.repeats()) {
+      if (repeats.addRepeat(repeat)) {
+        usefulRepeats.add(repeat);
+        lastUsefulBytes += repeat.getSerializedSize() + SignatureScheme.SIGNATURE_BYTES;
+      }
+    }
+
     lastMispredictedCalls = new ArrayList<>();
     for (int index = 0; own != null && index < executed.results().size(); index++) {
       Result result = executed.results().get(index);
       boolean isNew =
           result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED
               && result.getHeight() == entry.getHeight();
-      if (!isNew && own.calls.get(index).requestState == RequestState.NEW) {
-        lastMispredictedCalls.add(own.calls.get(index));
+      ClientCall call = own.calls.get(index);
+      if (!isNew
+          && !usefulRepeats.remove(call.request.getRequest())
+          && call.requestState == RequestState.NEW) {
+        lastMispredictedCalls.add(call);
       }
     }
   }
