@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
@@ -96,9 +95,6 @@ class RedundantCallsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A proposer cannot know that others get the same new requests",
-      messagePattern = "latency of another client")
   void theFirstRequestsSentToAllMembersDelayNoOtherClient() {
     assertThat(
             measureMaxLatencyMs(

@@ -1,6 +1,8 @@
 package io.cordon.replica.ordering;
 
+import com.google.protobuf.ByteString;
 import io.cordon.execution.ExecutedBatch;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.OrderEntry;
@@ -32,11 +34,17 @@ final class ProposalBudget {
   /** The calls of one batch, of which {@code deferredBytes} may be redundant. */
   record Selection(List<ClientCall> calls, int deferredBytes, int prepaidRounds) {}
 
+  /** Up to {@code maxReserveCount} of the tokens may come from the proposer's reserve. */
+  record Charge(int tokenCount, int maxReserveCount) {}
+
   /** A busy proposer saves no tokens, so after this many rounds a call leaves without them. */
   private static final int OVERDRAFT_INTERVAL_ROUNDS = 24;
 
   /** A client's calls are deferred for this many rounds for each round that it has cost. */
   private static final int DEFERRAL_FACTOR = 64;
+
+  private static final int MAX_REQUEST_ROUNDS =
+      Math.ceilDiv(Limits.MAX_REQUEST_PAYLOAD_BYTES, RedundancyCharges.KIB_PER_ROUND << 10);
 
   private static final int MAX_DEFERRAL_ROUNDS = 1 << 13;
   private static final int MAX_DEFERRED_CLIENTS = 1 << 10;
@@ -45,7 +53,8 @@ final class ProposalBudget {
   private final ReplicaRole role;
   private final RedundancyCharges redundancy = new RedundancyCharges();
   private final RecentRepeats repeats = new RecentRepeats();
-  private final RoundBucket tokens = new RoundBucket(Proposer.BURST_BATCHES);
+  private final RoundBucket tokens =
+      new RoundBucket(Proposer.BURST_BATCHES, Proposer.RESERVE_TOKENS);
   private final LruCache<Integer, Long> deferralEndRounds = new LruCache<>(MAX_DEFERRED_CLIENTS);
 
   /** The own batches that have not executed. */
@@ -53,6 +62,7 @@ final class ProposalBudget {
 
   private long overdraftRound;
   private int lastUsefulBytes;
+  private int lastConcurrentCount;
   private List<ClientCall> lastMispredictedCalls = List.of();
 
   ProposalBudget(ReplicaContext context, ReplicaRole role) {
@@ -103,6 +113,7 @@ final class ProposalBudget {
       }
     }
 
+    lastConcurrentCount = countConcurrentRequests(entry, executed);
     lastMispredictedCalls = new ArrayList<>();
     for (int index = 0; own != null && index < executed.results().size(); index++) {
       Result result = executed.results().get(index);
@@ -118,20 +129,42 @@ final class ProposalBudget {
     }
   }
 
-  /** Returns the rounds that the batch of the last {@link #recordExecuted} costs its proposer. */
-  int chargeBatch(StoredBatch stored) {
+  /**
+   * Returns what the batch of the last {@link #recordExecuted} costs its proposer.
+   *
+   * <p>The reserve pays what a correct proposer cannot predict: the size of requests that have
+   * just executed in other batches, and the minimum charge of a {@code stalled} batch, whose requests have
+   * expired or have been hedged since. Other minimum charges slow the useless hedges at once.
+   */
+  Charge chargeBatch(StoredBatch stored, boolean stalled) {
     int usefulKib = Math.ceilDiv(lastUsefulBytes, 1 << 10);
     int sizeRounds = redundancy.countSizeRounds(stored.sizeKib - usefulKib, /* shareCount= */ 1);
     int roundCount = redundancy.chargeBatch(stored.sizeKib, usefulKib);
+    int maxReserveCount =
+        Math.max(
+            stalled ? RedundancyCharges.MIN_ROUNDS : 0,
+            Math.min(sizeRounds, lastConcurrentCount * MAX_REQUEST_ROUNDS));
     if (stored.proposerReplicaId == role.getReplicaId()) {
       int prepaidRounds =
           selections.remove(stored) instanceof Selection selection ? selection.prepaidRounds() : 0;
-      tokens.takeTokens(roundCount - prepaidRounds, getRound());
+      tokens.takeTokens(roundCount - prepaidRounds, getRound(), maxReserveCount);
       // The minimum charge defers no client, because the hedges of correct ones cause it.
       deferClients(Math.min(roundCount, sizeRounds), (stored.sizeKib - usefulKib) << 10);
     }
     lastMispredictedCalls = List.of();
-    return roundCount;
+    return new Charge(roundCount, maxReserveCount);
+  }
+
+  /** Counts the batch's distinct requests that other batches executed while it was in flight. */
+  private static int countConcurrentRequests(OrderEntry entry, ExecutedBatch executed) {
+    Set<ByteString> requestDigests = new HashSet<>();
+    for (Result result : executed.results()) {
+      if (result.getHeight() < entry.getHeight()
+          && entry.getLogTimeMs() - result.getLogTimeMs() < CreditWindow.STALL_MS) {
+        requestDigests.add(result.getRequestDigest());
+      }
+    }
+    return requestDigests.size();
   }
 
   private void deferClients(int roundCount, int redundantBytes) {

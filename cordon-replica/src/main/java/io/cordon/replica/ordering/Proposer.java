@@ -40,6 +40,9 @@ public final class Proposer {
   /** The batches that can leave at once after idle rounds. */
   static final int BURST_BATCHES = 6;
 
+  /** The unused tokens that a proposer saves for charges; see {@link ProposalBudget#chargeBatch}. */
+  static final int RESERVE_TOKENS = MAX_UNORDERED_BATCHES * RedundancyCharges.MIN_ROUNDS;
+
   public static final Rejection NOT_MEMBER =
       new Rejection(RefusalReason.REFUSAL_REASON_NOT_MEMBER, "this host has no member replica");
   public static final Rejection NO_QUORUM =
@@ -78,6 +81,9 @@ public final class Proposer {
   private long lastProposalMs;
   private long lastExpiryMs;
   private boolean proposalScheduled;
+
+  /** The log time at which the last executed batch was ordered. */
+  private long lastOrderTimeMs;
 
   /**
    * For {@link #CONGESTED_ORDER_ROUNDS}, every batch has taken that many to be ordered, where five
@@ -125,6 +131,7 @@ public final class Proposer {
   /** A batch that is ordered again after a checkpoint has covered it executes a second time. */
   public void recordExecuted(OrderEntry entry, ExecutedBatch executed) {
     recordOrdered(entry);
+    lastOrderTimeMs = entry.getLogTimeMs();
     context.load.recordBatch(executed.results().size());
     admission.recordExecuted(
         pendingBatches.containsKey(entry.getBatchDigest()) ? 0 : executed.results().size());
@@ -221,7 +228,10 @@ public final class Proposer {
    * after {@link #recordExecuted}, which exempts newly signed repeats.
    */
   public void chargeBatch(StoredBatch stored) {
-    voter.chargeProposer(stored, budget.chargeBatch(stored));
+    // The log decides which batches have stalled, so that the proposer and its voters agree.
+    long orderWaitMs = lastOrderTimeMs - (stored.expiryMs - getBatchLifetimeMs());
+    ProposalBudget.Charge charge = budget.chargeBatch(stored, orderWaitMs >= CreditWindow.STALL_MS);
+    voter.chargeProposer(stored, charge.tokenCount(), charge.maxReserveCount());
   }
 
   /** Replies to every unanswered call, because the copy is being closed. */
@@ -337,11 +347,18 @@ public final class Proposer {
     }
   }
 
+  /**
+   * A batch outlasts a probe, so one request to a witness suffices for a complaint. Validators
+   * whose log time lags accept it too.
+   */
+  private long getBatchLifetimeMs() {
+    return context.cluster.getParameters().getBatchLifetimeMs() * 3L / 2;
+  }
+
   private StoredBatch proposeBatch(List<ClientCall> batchCalls) {
-    // The batch outlasts a probe, so one request to a witness suffices for a complaint. Validators
-    // whose log time lags accept it too. Distinct expiries give repeated requests distinct digests.
-    long lifetimeMs = context.cluster.getParameters().getBatchLifetimeMs() * 3L / 2;
-    lastExpiryMs = Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + lifetimeMs);
+    // Distinct expiries give repeated requests distinct digests.
+    lastExpiryMs =
+        Math.max(lastExpiryMs + 1, context.clusterState.getLogTimeMs() + getBatchLifetimeMs());
 
     Batch.Builder builder =
         Batch.newBuilder()

@@ -134,10 +134,11 @@ public final class Voter {
   }
 
   /** A copy that is catching up executes many rounds' batches in one, so it charges nothing. */
-  void chargeProposer(StoredBatch stored, int tokenCount) {
+  void chargeProposer(StoredBatch stored, int tokenCount, int maxReserveCount) {
     if (execution.isCaughtUp()
         && role.findRecentReplica(stored.proposerReplicaId) instanceof Member proposer) {
-      getTokens(proposer.getDomain()).takeTokens(tokenCount, context.clusterState.getCommitIndex());
+      getTokens(proposer.getDomain())
+          .takeTokens(tokenCount, context.clusterState.getCommitIndex(), maxReserveCount);
     }
   }
 
@@ -182,7 +183,8 @@ public final class Voter {
   }
 
   private RoundBucket getTokens(int domain) {
-    return tokensByDomain.computeIfAbsent(domain, _ -> new RoundBucket(BURST_VOTES));
+    return tokensByDomain.computeIfAbsent(
+        domain, _ -> new RoundBucket(BURST_VOTES, Proposer.RESERVE_TOKENS));
   }
 
   private boolean isExpired(StoredBatch stored) {
