@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
@@ -107,6 +108,24 @@ class RedundantCallsTest {
         .isLessThan(MAX_LATENCY_MS);
   }
 
+  @Test
+  @ExpectedFailure(
+      reason = "A proposer cannot tell a relayed request from one that its client sent to all members",
+      messagePattern = "latency of the relayed client")
+  void relayedRequestsDelayNoLaterRequestOfTheirClient() {
+    for (int index = 0; index < 15; index++) {
+      SignedRequest request = createRequest(1, LARGE_BYTES, 25_000);
+      for (int host = 0; host < MEMBER_COUNT; host++) {
+        harness.sendRequest(host, request, nextConnectionId);
+      }
+    }
+    harness.cluster.runForMs(ATTACK_ROUNDS * ROUND_MS);
+
+    assertThat(measureBurstLatencyMs())
+        .as("latency of the relayed client")
+        .isLessThan(MAX_LATENCY_MS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, LARGE_BYTES})
   void anotherClientGetsItsStoredResultAndTheLogTimeDuringAnAttack(int payloadBytes) {
@@ -151,6 +170,15 @@ class RedundantCallsTest {
                     : Long.MAX_VALUE)
         .max()
         .orElseThrow();
+  }
+
+  private long measureBurstLatencyMs() {
+    List<Long> callIds = new ArrayList<>();
+    for (int index = 0; index < 15; index++) {
+      callIds.add(harness.sendRequest(MEMBER_COUNT - 1, createRequest(1, LARGE_BYTES, 25_000)));
+    }
+    callIds.forEach(harness::waitForReceipt);
+    return callIds.stream().mapToLong(harness::getLatencyMs).max().orElseThrow();
   }
 
   private void sendToAllMembers(SignedRequest request) {

@@ -3,6 +3,7 @@ package io.cordon.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.client.Outcome;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import java.util.Comparator;
@@ -35,6 +36,19 @@ class LargeBatchHedgeTest {
     hosts.runLoad(1, 10_000);
 
     assertThat(countFailures(hosts)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A request that three proposers in turn drop has no time left for a fourth",
+      messagePattern = "failed requests")
+  void fourProposersThatDropMostRequestsFailNoneAtALatencyOfOneSecond() {
+    ScriptedHosts hosts =
+        startAttack(/* hostileCount= */ 4, /* batchSize= */ 16, /* dropPercent= */ 90, /* latencyMs= */ 1_000);
+
+    hosts.runLoad(1, 10_000);
+
+    assertThat(countFailures(hosts)).as("failed requests").isZero();
   }
 
   @Test

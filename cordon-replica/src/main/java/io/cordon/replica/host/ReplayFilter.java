@@ -33,12 +33,14 @@ public final class ReplayFilter {
   /** Above a proposer's own burst, because it can have missed a batch that this host has seen. */
   public static final int PEER_BURST_REPLAYS = 24;
 
+  private static final int MAX_RESERVED_TOKENS = OWN_BURST_REPLAYS * ROUNDS_PER_REPLAY / 2;
   private static final int INDEX_BITS = 15;
   private static final int EXECUTED = -1;
 
   private final int localHost;
   private final LocalClusterState clusterState;
   private final Map<Integer, RoundBucket> bucketsByHost = new HashMap<>();
+  private final Map<Integer, Long> ownReplayRoundsByObject = new HashMap<>();
 
   /** Secret, so that no peer can choose the entry that a request evicts. */
   private final long multiplier;
@@ -78,7 +80,7 @@ public final class ReplayFilter {
         putEntry(hash, (int) round & Integer.MAX_VALUE);
       }
     }
-    return hasNewRequest || tryChargeReplay(host, round);
+    return hasNewRequest || tryChargeReplay(host, requests.getFirst().getRequest().getObject(), round);
   }
 
   /**
@@ -106,15 +108,29 @@ public final class ReplayFilter {
     return request.getRequest().getDeadlineMs() < clusterState.getLogTimeMs();
   }
 
-  private boolean tryChargeReplay(int host, long round) {
+  private boolean tryChargeReplay(int host, int object, long round) {
     int burstCount = host == localHost ? OWN_BURST_REPLAYS : PEER_BURST_REPLAYS;
     RoundBucket bucket =
         bucketsByHost.computeIfAbsent(host, _ -> new RoundBucket(burstCount * ROUNDS_PER_REPLAY));
-    if (bucket.getTokenCount(round) < ROUNDS_PER_REPLAY) {
+    int reservedCount = host == localHost ? countReservedTokens(object, round) : 0;
+    if (bucket.getTokenCount(round) < ROUNDS_PER_REPLAY + reservedCount) {
       return false;
     }
     bucket.takeTokens(ROUNDS_PER_REPLAY, round);
+    if (host == localHost) {
+      ownReplayRoundsByObject.put(object, round);
+    }
     return true;
+  }
+
+  /**
+   * The more recent an object's last replay, the more of this host's tokens it leaves to the other
+   * objects. So they take turns, and a flooded object delays no repeat to an idle one.
+   */
+  private int countReservedTokens(int object, long round) {
+    return ownReplayRoundsByObject.get(object) instanceof Long lastRound
+        ? Math.clamp(MAX_RESERVED_TOKENS - (round - lastRound) / ROUNDS_PER_REPLAY, 0, MAX_RESERVED_TOKENS)
+        : 0;
   }
 
   /** A request of a stalled batch is new again, or a hostile proposer could block its hedges. */
