@@ -110,7 +110,8 @@ class RedundantCallsTest {
 
   @Test
   @ExpectedFailure(
-      reason = "A proposer cannot tell a relayed request from one that its client sent to all members",
+      reason =
+          "A proposer cannot tell a relayed request from one that its client sent to all members",
       messagePattern = "latency of the relayed client")
   void relayedRequestsDelayNoLaterRequestOfTheirClient() {
     for (int index = 0; index < 15; index++) {

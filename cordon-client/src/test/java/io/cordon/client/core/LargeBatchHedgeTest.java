@@ -44,7 +44,11 @@ class LargeBatchHedgeTest {
       messagePattern = "failed requests")
   void fourProposersThatDropMostRequestsFailNoneAtALatencyOfOneSecond() {
     ScriptedHosts hosts =
-        startAttack(/* hostileCount= */ 4, /* batchSize= */ 16, /* dropPercent= */ 90, /* latencyMs= */ 1_000);
+        startAttack(
+            /* hostileCount= */ 4,
+            /* batchSize= */ 16,
+            /* dropPercent= */ 90,
+            /* latencyMs= */ 1_000);
 
     hosts.runLoad(1, 10_000);
 

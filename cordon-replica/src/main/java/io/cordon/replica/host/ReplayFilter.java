@@ -80,7 +80,8 @@ public final class ReplayFilter {
         putEntry(hash, (int) round & Integer.MAX_VALUE);
       }
     }
-    return hasNewRequest || tryChargeReplay(host, requests.getFirst().getRequest().getObject(), round);
+    return hasNewRequest
+        || tryChargeReplay(host, requests.getFirst().getRequest().getObject(), round);
   }
 
   /**
@@ -129,7 +130,8 @@ public final class ReplayFilter {
    */
   private int countReservedTokens(int object, long round) {
     return ownReplayRoundsByObject.get(object) instanceof Long lastRound
-        ? Math.clamp(MAX_RESERVED_TOKENS - (round - lastRound) / ROUNDS_PER_REPLAY, 0, MAX_RESERVED_TOKENS)
+        ? Math.clamp(
+            MAX_RESERVED_TOKENS - (round - lastRound) / ROUNDS_PER_REPLAY, 0, MAX_RESERVED_TOKENS)
         : 0;
   }
 

@@ -132,9 +132,9 @@ final class ProposalBudget {
   /**
    * Returns what the batch of the last {@link #recordExecuted} costs its proposer.
    *
-   * <p>The reserve pays what a correct proposer cannot predict: the size of requests that have
-   * just executed in other batches, and the minimum charge of a {@code stalled} batch, whose requests have
-   * expired or have been hedged since. Other minimum charges slow the useless hedges at once.
+   * <p>The reserve pays what a correct proposer cannot predict: the size of requests that have just
+   * executed in other batches, and the minimum charge of a {@code stalled} batch, whose requests
+   * have expired or have been hedged since. Other minimum charges slow the useless hedges at once.
    */
   Charge chargeBatch(StoredBatch stored, boolean stalled) {
     int usefulKib = Math.ceilDiv(lastUsefulBytes, 1 << 10);

@@ -40,7 +40,9 @@ public final class Proposer {
   /** The batches that can leave at once after idle rounds. */
   static final int BURST_BATCHES = 6;
 
-  /** The unused tokens that a proposer saves for charges; see {@link ProposalBudget#chargeBatch}. */
+  /**
+   * The unused tokens that a proposer saves for charges; see {@link ProposalBudget#chargeBatch}.
+   */
   static final int RESERVE_TOKENS = MAX_UNORDERED_BATCHES * RedundancyCharges.MIN_ROUNDS;
 
   public static final Rejection NOT_MEMBER =

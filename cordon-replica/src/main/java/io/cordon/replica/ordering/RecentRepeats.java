@@ -7,8 +7,8 @@ import java.util.TreeMap;
 /**
  * Distinguishes a client's newly signed repeats of a request id from a proposer's replays.
  *
- * <p>It keeps a fingerprint of every executed repeat until the repeat's deadline, because an evicted
- * one could be replayed for free. So the host's rate of execution and {@code
+ * <p>It keeps a fingerprint of every executed repeat until the repeat's deadline, because an
+ * evicted one could be replayed for free. So the host's rate of execution and {@code
  * max_request_lifetime_ms} bound its size, at 11 to 22 bytes for each repeat.
  */
 final class RecentRepeats {
