@@ -20,6 +20,7 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.AdmissionQueue;
 import io.cordon.replica.ordering.ClientCall;
 import io.cordon.replica.ordering.ClientCall.Rejection;
+import io.cordon.replica.ordering.ConnectionBacklog;
 import io.cordon.replica.ordering.Proposer;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -71,6 +72,8 @@ final class RequestIntake {
   private final LruCache<Copy, CopyCount> copyCounts = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<ByteString, Long> chargedSignatures = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<Long, Long> forgeryTimesMs = new LruCache<>(MAX_TRACKED_ITEMS);
+  private final LruCache<Long, ConnectionBacklog> backlogsByConnection =
+      new LruCache<>(MAX_TRACKED_ITEMS);
   private final SourceLimiter replayLimiter = new SourceLimiter(DEFAULT_REQUESTS_PER_SECOND);
 
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
@@ -81,6 +84,9 @@ final class RequestIntake {
 
   void acceptCall(ClientCall call) {
     Rejection rejection = checkFormat(call.request);
+    if (rejection == null) {
+      rejection = checkBacklog(call);
+    }
     if (rejection == null) {
       rejection = checkAvailability(call);
     }
@@ -119,6 +125,24 @@ final class RequestIntake {
               + MAX_REQUEST_BYTES);
     }
     return null;
+  }
+
+  private @Nullable Rejection checkBacklog(ClientCall call) {
+    if (call.sendTimeMs == 0) {
+      return null;
+    }
+    ConnectionBacklog backlog = backlogsByConnection.get(call.connection.getId());
+    if (backlog == null) {
+      backlog = new ConnectionBacklog();
+      backlogsByConnection.put(call.connection.getId(), backlog);
+    }
+    return backlog.tryAdmitCall(
+            call.sendTimeMs, call.admission, context.getNowMs(), context.load.isBusy())
+        ? null
+        : new Rejection(
+            RefusalReason.REFUSAL_REASON_OVERLOADED,
+            "requests arrive faster than the host reads them",
+            Math.clamp(backlog.getDelayMs(), 1, Integer.MAX_VALUE));
   }
 
   private @Nullable Rejection checkAvailability(ClientCall call) {

@@ -183,6 +183,11 @@ public final class ClientCore {
   }
 
   private void onReply(int host, ManagerMessage message) {
+    if (message.getRefusal().getBacklogMs() > 0) {
+      // It also counts if the request has timed out in that backlog.
+      pushback.recordBacklog(
+          host, message.getRefusal().getBacklogMs(), environment.getMonotonicTimeMs());
+    }
     PendingRequest pending = pendingRequests.get(message.getCallId());
     if (pending == null) {
       auditor.onResult(host, message.getAuditResult());
@@ -350,6 +355,7 @@ public final class ClientCore {
             .setCallId(pending.callId)
             .setRequest(pending.request)
             .setAdmission(send.admission())
+            .setSendTimeMs(nowMs)
             .setAcceptsFurtherReceipts(true)
             .setTimeoutMs(Math.clamp(pending.expiryMs - nowMs, 1, Integer.MAX_VALUE))
             .setTags(

@@ -73,6 +73,13 @@ final class ProposerSelector {
     return OptionalInt.empty();
   }
 
+  OptionalInt findRankedHost(View view, IntPredicate isEligible) {
+    return getEntry(view).rankedHosts.stream()
+        .mapToInt(host -> host)
+        .filter(isEligible)
+        .findFirst();
+  }
+
   /** Returns the proposer among the members that are at worst slow. */
   OptionalInt findUsualHost(View view, int turn, long nowMs) {
     int hostCount = 0;

@@ -19,6 +19,7 @@ final class Pushback {
   private static final long MEMORY_MS = 2_000;
   private static final long UNAVAILABLE_MEMORY_MS = 300;
   private static final long SHEDDING_MEMORY_MS = 10_000;
+  private static final long MAX_BACKLOG_MS = 3_000;
   private static final int MAX_KEYS = 1 << 14;
 
   /** {@code index} is that of the client for a rate limit, and otherwise of the object. */
@@ -37,6 +38,8 @@ final class Pushback {
   private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
 
   private final Map<Integer, Windows> windowsByObject = new HashMap<>();
+  private final Map<Integer, Long> backlogEndTimesMs = new HashMap<>();
+  private long lastBacklogEndMs = Long.MIN_VALUE;
 
   /**
    * Records a new request. As at the proposers, dominant clients do not share the others' limit.
@@ -61,12 +64,26 @@ final class Pushback {
     timesByHost.put(host, nowMs);
   }
 
+  /** A backlog of unread calls delays every object's requests, and also the next refusal. */
+  void recordBacklog(int host, long backlogMs, long nowMs) {
+    long endMs = nowMs + MEMORY_MS + Math.min(backlogMs, MAX_BACKLOG_MS);
+    backlogEndTimesMs.put(host, endMs);
+    lastBacklogEndMs = Math.max(lastBacklogEndMs, endMs);
+  }
+
+  boolean hasBacklog(int host, long nowMs) {
+    return nowMs < lastBacklogEndMs && nowMs < backlogEndTimesMs.getOrDefault(host, nowMs);
+  }
+
   boolean isShedding(int object, long nowMs) {
     return windowsByObject.get(object) instanceof Windows windows
         && (windows.ordinary().isShedding(nowMs) || windows.dominant().isShedding(nowMs));
   }
 
   boolean isRefusing(RefusalReason reason, Request request, int host, long nowMs) {
+    if (reason == RefusalReason.REFUSAL_REASON_OVERLOADED && hasBacklog(host, nowMs)) {
+      return true;
+    }
     Map<Integer, Long> timesByHost = refusalTimesMs.get(new Key(reason, request));
     return timesByHost != null
         && timesByHost.get(host) instanceof Long timeMs
@@ -106,7 +123,7 @@ final class Pushback {
   }
 
   boolean isQuorumRefusing(RefusalReason reason, Request request, View view, long nowMs) {
-    return refusalTimesMs.get(new Key(reason, request)) != null
+    return (nowMs < lastBacklogEndMs || refusalTimesMs.get(new Key(reason, request)) != null)
         && view.getMembersList().stream()
                 .filter(member -> isRefusing(reason, request, member.getHost(), nowMs))
                 .count()

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,37 @@ final class RetryPolicy {
 
   Send planFirstSend(PendingRequest pending, View view, long nowMs) {
     pending.turn = proposers.takeTurn(view);
+    Send send = planUsualSend(pending, view, nowMs);
+    return pushback.hasBacklog(send.host(), nowMs)
+        ? planBypass(pending, send.host(), view, nowMs)
+        : send;
+  }
+
+  /**
+   * Avoids a host with a backlog, whose refusal could follow the request's timeout. So the shedding
+   * starts without that refusal, as soon as no other host remains to be asked.
+   */
+  private Send planBypass(PendingRequest pending, int backloggedHost, View view, long nowMs) {
+    pending.leavesSlowHost = false;
+    pending.probesSuspectedHost = false;
+    OptionalInt idleHost = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
+    if (idleHost.isPresent()) {
+      return new Send(idleHost.getAsInt(), Admission.ADMISSION_IF_IDLE);
+    }
+    Request request = pending.request.getRequest();
+    IntPredicate isRefusing =
+        host -> pushback.isRefusing(REFUSAL_REASON_OVERLOADED, request, host, nowMs);
+    if (fallback.selectConfirmingLearner(pending, view, isRefusing, nowMs).isEmpty()) {
+      pending.window.recordShedRequest(nowMs);
+    }
+    // A member that refuses is not down.
+    OptionalInt host =
+        proposers.findRankedHost(
+            view, isRefusing.and(member -> !pushback.hasBacklog(member, nowMs)));
+    return new Send(host.orElse(backloggedHost), getQueueingAdmission(pending, nowMs));
+  }
+
+  private Send planUsualSend(PendingRequest pending, View view, long nowMs) {
     if (pushback.isShedding(pending.getObject(), nowMs)
         || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
       return planQueueing(pending, view, nowMs);
@@ -94,11 +126,13 @@ final class RetryPolicy {
                         .findAnsweringLearner(view, nowMs)
                         .orElseGet(
                             () -> proposers.selectNextHost(view, _ -> false, nowMs).orElseThrow()));
-    return new Send(
-        host,
-        pending.window.isShedding(nowMs)
-            ? Admission.ADMISSION_DURING_OVERLOAD
-            : Admission.ADMISSION_DEFAULT);
+    return new Send(host, getQueueingAdmission(pending, nowMs));
+  }
+
+  private static Admission getQueueingAdmission(PendingRequest pending, long nowMs) {
+    return pending.window.isShedding(nowMs)
+        ? Admission.ADMISSION_DURING_OVERLOAD
+        : Admission.ADMISSION_DEFAULT;
   }
 
   /** Returns null if the request must not be sent now. Otherwise its budget has been taken. */

@@ -22,12 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A client request that this host has received and not yet answered. */
 public final class ClientCall {
-  /** Why a call is refused. */
-  public record Rejection(RefusalReason reason, String detail) {}
+  /** Why a call is refused. {@code backlogMs} is the delay of a {@link ConnectionBacklog}, or 0. */
+  public record Rejection(RefusalReason reason, String detail, int backlogMs) {
+    public Rejection(RefusalReason reason, String detail) {
+      this(reason, detail, /* backlogMs= */ 0);
+    }
+  }
 
   public final ClientConnection connection;
   public final SignedRequest request;
-  final Admission admission;
+  public final Admission admission;
+
+  /** On the client's clock, or 0. */
+  public final long sendTimeMs;
+
   private final long callId;
   private final long expiryMs;
   private final boolean acceptsFurtherReceipts;
@@ -64,6 +72,7 @@ public final class ClientCall {
       Consumer<ManagerMessage> replyRecorder) {
     this.replyRecorder = replyRecorder;
     this.connection = connection;
+    sendTimeMs = message.getSendTimeMs();
     callId = message.getCallId();
     request = message.getRequest();
     admission = message.getAdmission();
@@ -137,7 +146,8 @@ public final class ClientCall {
               .setRefusal(
                   Refusal.newBuilder()
                       .setReason(rejection.reason())
-                      .setDetail(rejection.detail())));
+                      .setDetail(rejection.detail())
+                      .setBacklogMs(rejection.backlogMs())));
     }
   }
 

@@ -46,6 +46,11 @@ final class OverloadScript {
   private long requestCount;
 
   OverloadScript(int domainCount, long seed) {
+    this(domainCount, seed, /* cpuSlowdown= */ 1, EXECUTION_COST_NS, /* roundIntervalMs= */ 50);
+  }
+
+  OverloadScript(
+      int domainCount, long seed, int cpuSlowdown, long executionCostNs, int roundIntervalMs) {
     CoreLogging.disableLogging();
     TestCluster cluster =
         TestCluster.newBuilder()
@@ -54,16 +59,17 @@ final class OverloadScript {
             .setClientCount(CLIENT_COUNT + 1)
             .customizeGenesis(
                 genesis -> genesis.getClientsBuilder(RATE_LIMITED_CLIENT).setRateLimit(RATE_LIMIT))
-            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(50).build())
+            .setParameters(
+                Limits.DEFAULT_PARAMETERS.toBuilder().setRoundIntervalMs(roundIntervalMs).build())
             .build();
     simulation =
         new Simulation(
             new Scenario(
                 seed, cluster, 0, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true),
             TraceOptions.SILENT);
-    simulation.cluster.getHosts().forEach(host -> host.setCpuSlowdown(1));
+    simulation.cluster.getHosts().forEach(host -> host.setCpuSlowdown(cpuSlowdown));
     simulation.faultyServices.setCallCharger(
-        host -> simulation.cluster.getHost(host).getEnvironment().chargeCpuTime(EXECUTION_COST_NS));
+        host -> simulation.cluster.getHost(host).getEnvironment().chargeCpuTime(executionCostNs));
     random = simulation.cluster.createRandom();
     client = new SimulatedClient(simulation.cluster, () -> 0);
   }

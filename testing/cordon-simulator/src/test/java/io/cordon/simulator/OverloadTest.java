@@ -103,6 +103,44 @@ class OverloadTest {
         });
   }
 
+  /** The conditions of the fault scenario {@code overload}, on hosts that are 20 times slower. */
+  @Test
+  void requestsThatArriveFasterThanHostsReadThemEndQuickly() {
+    OverloadScript slow =
+        new OverloadScript(
+            7,
+            Long.getLong("overload.seed", 1),
+            /* cpuSlowdown= */ 20,
+            /* executionCostNs= */ 60_000,
+            /* roundIntervalMs= */ 80);
+    slow.runSteps(
+        () -> {
+          long burstMs = 10_000;
+          List<Completion> baseLoad =
+              slow.startLoad(12, 3_000 + burstMs + 5_000, ALL_OBJECTS, ALL_CLIENTS);
+          slow.simulation.runForMs(3_000);
+          long startMs = slow.getTimeMs();
+          List<Completion> load = slow.startLoad(1_000, burstMs, ALL_OBJECTS, ALL_CLIENTS);
+          slow.finishLoad(burstMs + 5_000);
+
+          List<Completion> steady = listSentFrom(load, startMs + 5_000);
+          assertThat(getPercentileMs(listFailures(steady), 50))
+              .as("median to a failure")
+              .isLessThanOrEqualTo(500);
+          assertThat(getPercentileMs(steady.stream().filter(Completion::isCertified).toList(), 50))
+              .as("median to a receipt")
+              .isLessThanOrEqualTo(2_500);
+          assertThat(
+                  load.stream()
+                      .filter(Completion::isCertified)
+                      .map(item -> (item.sendTimeMs() - startMs) / 1_000)
+                      .distinct())
+              .as("seconds with a certified request")
+              .hasSize((int) burstMs / 1_000);
+          assertAllCertified(listSentFrom(baseLoad, startMs + burstMs + 3_000));
+        });
+  }
+
   @Test
   void aPauseOfThreeMembersAtThreeQuartersOfTheCapacityFailsNoRequest() {
     script.runSteps(

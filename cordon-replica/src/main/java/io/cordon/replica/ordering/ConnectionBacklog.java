@@ -1,0 +1,72 @@
+package io.cordon.replica.ordering;
+
+import io.cordon.protocol.proto.Admission;
+
+/**
+ * Detects a standing queue of one connection's unread calls; see docs/overload.md. An {@link
+ * AdmissionQueue} cannot see it, because calls then arrive only as fast as the host reads them.
+ *
+ * <p>A call's delay is the difference between its arrival and send times, less the connection's
+ * lowest difference. A client that lies about its clock affects only its own connection.
+ */
+public final class ConnectionBacklog {
+  private static final long MIN_DELAY_MS = 250;
+
+  /** As in CoDel, a queue stands if it has not shrunk in this interval. */
+  private static final long INTERVAL_MS = 250;
+
+  /** In a standing queue, every call with this delay is refused, and half of the others. */
+  private static final long MAX_DELAY_MS = 1_000;
+
+  /** After this long without a call, the host has been paused or the client's clock has stopped. */
+  private static final long MAX_GAP_MS = 1_500;
+
+  /** The fraction by which the client's clock may be slower than the host's. */
+  private static final double MAX_CLOCK_DRIFT = 0.01;
+
+  private double minOffsetMs;
+  private long lastArrivalMs = Long.MIN_VALUE / 2;
+  private long delayMs;
+  private long intervalStartMs;
+  private long intervalStartDelayMs;
+  private boolean standing;
+  private boolean refusedLastCall;
+
+  /** Records a call, and returns false if it must be refused. Only a busy host has a backlog. */
+  public boolean tryAdmitCall(long sendTimeMs, Admission admission, long nowMs, boolean hostBusy) {
+    double offsetMs = (double) nowMs - (double) sendTimeMs;
+    long gapMs = nowMs - lastArrivalMs;
+    lastArrivalMs = nowMs;
+    minOffsetMs =
+        hostBusy && gapMs < MAX_GAP_MS
+            ? Math.min(offsetMs, minOffsetMs + MAX_CLOCK_DRIFT * gapMs)
+            : offsetMs;
+    boolean wasLate = delayMs >= MIN_DELAY_MS;
+    delayMs = (long) (offsetMs - minOffsetMs);
+
+    if (!wasLate || delayMs < MIN_DELAY_MS) {
+      standing = false;
+      startInterval(nowMs);
+    } else if (nowMs - intervalStartMs >= INTERVAL_MS) {
+      standing |=
+          delayMs >= intervalStartDelayMs || admission == Admission.ADMISSION_DURING_OVERLOAD;
+      startInterval(nowMs);
+    }
+    refusedLastCall =
+        standing
+            && (!refusedLastCall
+                || delayMs >= MAX_DELAY_MS
+                || admission == Admission.ADMISSION_IF_IDLE);
+    return !refusedLastCall;
+  }
+
+  /** Returns how long the last call waited unread. */
+  public long getDelayMs() {
+    return delayMs;
+  }
+
+  private void startInterval(long nowMs) {
+    intervalStartMs = nowMs;
+    intervalStartDelayMs = delayMs;
+  }
+}
