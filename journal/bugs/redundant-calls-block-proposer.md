@@ -22,20 +22,25 @@ large requests sent to all members, and another client's large repeat during an 
 still one in 4 rounds. A large repeat can wait 24 rounds at a busy proposer. Hedges of unexecuted requests prepay only
 their size beyond the proposer's share of the object's credit.
 
-## Still open
+## Later fixes
 
 - **The first requests that a client sends to all members.** No proposer can know of the others' copies in time. Twenty
-  requests of 16 KB delayed another client by 68 rounds, once; the client is then deferred for 64 times the charge.
-  The test is `theFirstRequestsSentToAllMembersDelayNoOtherClient`, an expected failure.
+  requests of 16 KB delayed another client by 68 rounds. The [reserve of unused tokens](token-debt-after-stall.md) now
+  pays for them. `theFirstRequestsSentToAllMembersDelayNoOtherClient` was the expected failure.
+- [A correct client's repeats beyond 4,096](many-repeats-defer-client.md).
+- [Repeats to an idle object beside flooded ones](shared-replay-budget.md).
+
+## Still open
+
 - **Small requests sent to all members** raised another client's latency from 5 to 16 rounds. The minimum charge defers
   no client, because a correct client's hedges cause it too.
-- **A correct client's repeats beyond the 4,096 of `RecentRepeats`** are charged, and now defer it. A model sent 500 of
-  3 KB a second: about 1,800 of 18,200 requests failed, and 2,572 before this fix. But failures outlasted the repeats by
-  12 s instead of 6, and at 1,200 of 500 bytes a second, 1,178 failed where none had. The fix stays, because the charge
-  no longer hits other clients. `RepeatedRequestsTest.thousandsOfNewlySignedRepeatsAllGetReceipts` is the expected
-  failure; it passes with a table of 16,384, which only moves the threshold.
-- By reading: a host's `ReplayFilter` budget is common to its objects. A client that uses it up on one object can make
-  the repeats of an otherwise idle object wait until they are refused.
+- **A burst to all members beyond the reserve,** by reading. A proposer that sends a batch in every round has none.
+- **Relayed requests.** A model found by reading that a hostile proposer can send a correct client's new requests to the
+  other members, which then defer that client. After 15 relayed requests of 16 KB, the client's next 15 took up to
+  702 ms instead of 83 ms; none failed. `relayedRequestsDelayNoLaterRequestOfTheirClient` is the expected failure.
+  Deferring by connection was rejected, because a hostile client would get a burst for each connection. Session tags
+  prove nothing here, because the proposer holds those of all members. Left to try: defer apart the connections that have
+  presented the request's session key. Clients would have to send that key to proposers too, on each connection.
 
 ## Not adopted
 

@@ -15,4 +15,4 @@ ordered out of sequence: 6 and 4 of 150 requests still failed in two runs.
 finder's reproduction script exited 0 in one run, with no failed request.
 
 **Cost.** If a client repeats a request, a proposer can replay the original once without a charge. Repeats beyond the table's size
-are still charged.
+were still charged, until [the table lost its limit](many-repeats-defer-client.md).

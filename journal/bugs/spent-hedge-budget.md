@@ -28,7 +28,8 @@ The oldest requests spent the budget on all ten copies. Each proposer's debt the
 | Also: only the first attempt must be overtaken by a margin | 0 | 0 | 214 | 1,016 | 3,344 |
 | Chosen, also: an object without receipts makes later hedges wait only 400 ms | 0 | 0 | 0 | 0 | 3,344 |
 
-Ending a recent receipt's effect after 1 s of silence, or hedging probes after 400 ms, gained nothing. The last column remains a limit.
+Ending a recent receipt's effect after 1 s of silence, or hedging probes after 400 ms, gained nothing. The last column is open:
+`fourProposersThatDropMostRequestsFailNoneAtALatencyOfOneSecond` is its expected failure.
 Without faults, 20,000 requests in 2,000 batches with a log-normal latency around 1 s cause 359 hedges before these changes and 360 after.
 
 ## 0.3.0

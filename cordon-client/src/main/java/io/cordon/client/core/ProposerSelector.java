@@ -73,18 +73,25 @@ final class ProposerSelector {
     return OptionalInt.empty();
   }
 
-  OptionalInt findRankedHost(View view, IntPredicate isEligible) {
-    return getEntry(view).rankedHosts.stream()
-        .mapToInt(host -> host)
-        .filter(isEligible)
-        .findFirst();
+  /** Returns the best-ranked eligible member, if possible one that is at worst slow. */
+  OptionalInt findRankedHost(View view, IntPredicate isEligible, long nowMs) {
+    OptionalInt fallbackHost = OptionalInt.empty();
+    for (int host : getEntry(view).rankedHosts) {
+      if (isEligible.test(host)) {
+        if (isAtWorstSlow(host, nowMs)) {
+          return OptionalInt.of(host);
+        }
+        fallbackHost = OptionalInt.of(fallbackHost.orElse(host));
+      }
+    }
+    return fallbackHost;
   }
 
   /** Returns the proposer among the members that are at worst slow. */
   OptionalInt findUsualHost(View view, int turn, long nowMs) {
     int hostCount = 0;
     for (int host : getEntry(view).rankedHosts) {
-      if ((!health.isSuspected(host) || health.isDelivering(host, nowMs)) && hostCount++ == turn) {
+      if (isAtWorstSlow(host, nowMs) && hostCount++ == turn) {
         return OptionalInt.of(host);
       }
     }
@@ -186,6 +193,10 @@ final class ProposerSelector {
             Math.min(
                 memberCount,
                 Math.ceilDiv((long) PARTS_PER_HOST * memberCount * entry.receiptCount, groupCount));
+  }
+
+  private boolean isAtWorstSlow(int host, long nowMs) {
+    return !health.isSuspected(host) || health.isDelivering(host, nowMs);
   }
 
   private boolean isBetter(int host, int otherHost, long nowMs) {

@@ -78,7 +78,7 @@ final class RetryPolicy {
     // A member that refuses is not down.
     OptionalInt host =
         proposers.findRankedHost(
-            view, isRefusing.and(member -> !pushback.hasBacklog(member, nowMs)));
+            view, isRefusing.and(member -> !pushback.hasBacklog(member, nowMs)), nowMs);
     return new Send(host.orElse(backloggedHost), getQueueingAdmission(pending, nowMs));
   }
 
