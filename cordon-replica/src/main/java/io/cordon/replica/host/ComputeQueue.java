@@ -26,7 +26,7 @@ public final class ComputeQueue {
 
     void acceptResult(T result);
 
-    /** Runs instead of the other methods if the queue is full. */
+    /** Runs instead of the other methods if the queue is full, and never within {@code addJob}. */
     default void handleOverflow() {}
   }
 
@@ -52,7 +52,8 @@ public final class ComputeQueue {
 
   public void addJob(long source, Job<?> job) {
     if (jobs.addItem(source, job) instanceof Job<?> dropped) {
-      dropped.handleOverflow();
+      // The dropped job is another caller's, and its handler can change what this one iterates.
+      environment.defer(dropped::handleOverflow);
     }
     if (!dispatchScheduled && taskCount < maxTasks) {
       dispatchScheduled = true;
