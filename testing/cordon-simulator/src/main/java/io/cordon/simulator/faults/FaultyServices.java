@@ -5,11 +5,13 @@ import io.cordon.api.ServiceContext;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.ForwardingEnvironment;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ public final class FaultyServices {
 
   private final Map<Integer, Long> startTimesMsByHost = new HashMap<>();
   private @Nullable IntConsumer callCharger;
+  private BiPredicate<Integer, ServiceVersion> isLoaded = (_, _) -> true;
   private int taskCallCount;
   private @Nullable Mode mode;
   private int object;
@@ -56,13 +59,22 @@ public final class FaultyServices {
     callCharger = charger;
   }
 
+  /** {@code condition} is tested whenever a host asks for a version, which it lacks while false. */
+  public void setLoadCondition(BiPredicate<Integer, ServiceVersion> condition) {
+    isLoaded = condition;
+  }
+
   public void clearFault() {
     mode = null;
   }
 
   /** Returns the services of {@code host}. */
   public ServiceResolver createResolver(ServiceResolver correct, int host) {
-    return version -> correct.findService(version).map(service -> new FaultyService(service, host));
+    return version ->
+        correct
+            .findService(version)
+            .filter(_ -> isLoaded.test(host, version))
+            .map(service -> new FaultyService(service, host));
   }
 
   /** Returns a context that never completes a task in which the service hangs. */
