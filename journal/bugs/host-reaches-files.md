@@ -12,13 +12,27 @@
 The first two refuse, so they need containment version 3. The others apply to every new height from version 1.
 
 The JDK loads its own classes and data on a jar's threads, in another request on each host, and refusing that would itself make hosts differ.
-So an access is allowed if its path is in the JDK's directory, or if a class loader or a class initializer of the JDK is above the jar's frames.
+So an access is allowed if a class loader or a class initializer of the JDK is above the jar's frames.
 
 **Test.** Eight more expressions in `ServiceHostIndependenceTest`, whose second host now has a JDK with another `java.security`. Without the fix, that host had 11 providers instead of 12, and keys of at most 128 bits.
 
 **Cost.** A stack trace for each access to a file or resource on a jar's thread. Not timed. A host's security settings, such as a FIPS provider, no longer apply to jars.
 
+## The JDK's own files
+
+Models had listed these by reading. Nine more expressions of `ServiceHostIndependenceTest` reproduce them, and its second host also has an edited policy and a `currency.properties`.
+
+| source | closed by |
+|---|---|
+| Any file below the JDK's directory, through `Scanner` | That directory is no longer exempt |
+| `cacerts`, `currency.properties`, `blocked.certs`, `net.properties` | `StaticProperty.javaHome` returns the constant property, so the JDK finds none of them |
+| The cryptographic policy | It is always unlimited, and no file is read |
+| A `URLClassLoader` of the jar; a module's reader | Refused under containment version 3 |
+| The code source of Cordon's classes; the version of the JDK's modules | Null; the feature release |
+| A socket for a URL; the lookup of a name | Under containment version 3, an exception in the two methods that create IP sockets; an unknown host |
+
+**Cost.** A jar's default trust store is empty, and the JDK's list of blocked certificates does not apply to it.
+
 ## What remains
 
-By reading: the files in the JDK's directory, such as an edited cryptographic policy; a `URLClassLoader` that the jar creates; the code source of Cordon's classes, and the version of the JDK's modules;
-sockets that the JDK opens for a URL. The rules forbid files and sockets.
+The classes and locale data in the JDK's image: see [the builds of the JDK](host-reaches-jar.md#builds-of-the-jdk). The list of sources came from a search of the JDK's source for `java.home`, and is no proof.

@@ -45,9 +45,18 @@ With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin
 ## What remains
 
 - A build of JDK 25 that changes a method's result, an exception's message, locale data or how often it calls the jar's code. The two tested builds have equal locale data.
-- The [files of the JDK itself](host-reaches-files.md#what-remains).
 - The monotonic clock, through the remaining time that a timed wait returns. Waits would not end with a constant.
 - The name of a proxy class, and state in the JVM, which are rules.
+
+## Builds of the JDK
+
+`ServiceHostIndependenceTest.aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult` is the expected failure: it changes one month's name in a copy of the JDK's image. No real build is known to differ. No fix was built:
+
+| option | verdict |
+|---|---|
+| A header names its host's build, and other builds do not corroborate | A liar would name a build that nobody has |
+| A self-test before a jar loads | It finds only the differences that its author foresaw |
+| The service version names the digest of the image, and hosts keep that JDK for their service process | Complete, and the fix left to try. It needs a new field, a setting for the JDKs, and those JDKs wherever a record is verified. |
 
 ## Changed tests
 

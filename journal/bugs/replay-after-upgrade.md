@@ -77,3 +77,18 @@ By another model, from reading. **Accepted that no search finds such a result, b
   It misses a cache that reads or other objects filled.
 
 Neither covers every jar. For the rest, the upgrade's backup has the state, and its restore is the only remedy.
+
+## The search for one rule
+
+A model looked for a rule that makes every replay unnecessary. It ran four managers of a real 0.4.0: a read filled a `WeakHashMap`, four clients were enrolled, and a later write stored the cached value. After an upgrade in place, the replay differed.
+
+Neither fix of the review covers that case. A read is in no change block, a pruned batch is gone, and the stored value is on disk only as a hash. The cache ends with the old process, before any code of this release runs.
+So a general rule must make the earlier release save its state, and there are two ways:
+
+| way | result |
+|---|---|
+| The upgrade's backup | It has the state, and is the documented remedy |
+| Four new configurations after the last request, for which every release forces a snapshot | **Failed** on 0.4.0, in one run: after four more enrolments and 30 s, the write was still replayed, and the object stopped. The cause was not established. A snapshot also waits for the oldest listed checkpoint. |
+
+A wrong guess: runs with four `set_service` of the same jar passed on three releases, but so did their controls on 0.2.0 and 0.3.0. They most likely made no snapshot at all, so that the replay filled the cache itself.
+The two fixes of the review were not built.

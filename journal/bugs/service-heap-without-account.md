@@ -20,4 +20,4 @@
 
 **Cost.** A jar with large tables runs fewer calls at once. A request that always exhausts the heap runs again every 64 s until `service recover`.
 
-**What remains.** Such a request still stops its own object. Its live data depends on the collector, so the failure [cannot be a result](../service-process.md#what-remains).
+**What remains.** Such a request still stops its own object. Its live data depends on the collector, so the failure [cannot be a result](../service-process.md#what-remains). A [single array](oversized-jdk-array.md) is a rejection now.

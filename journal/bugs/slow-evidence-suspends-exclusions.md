@@ -11,7 +11,10 @@
 
 **Rejected.** Counting settings as execution units would change the verdict on a record near the limit. Merely dropping the suspension would let 13 domains leave 13 threads spinning on a host with one core. A new process for every verification would add the start of a JVM to every exclusion, and killing the shared process would let a liar interrupt every object.
 
-**What remains.** The first two calls that hang stay in the shared process until the manager restarts, as before.
+**The first calls.** Up to two calls that hung stayed in the shared process until the manager restarted, and under containment version 0 further lies stayed undecided. A model had found that by reading.
+`CallTimeout` now kills the shared process when a verification's call has run for 2 minutes. Other calls are repeated, and all later verifications get a `DisposableProcess`, so a liar interrupts the objects once for each start of the manager.
+Containment version 0 has no such process, so each hang restarts its shared one. There a hung call had blocked the jar's only instance for good.
+The tests are `ServiceProcessTest.aCallThatTimesOutEndsTheSharedProcessAndIsNotRepeated` and `EvidenceRelayTest.theFirstVerificationHasATimeoutInTheSharedProcess`.
 
 **Tests.** `InventedServiceTest`, `EvidenceRelayTest.verificationThatNeverReturnsDoesNotBlockOtherDomainsEvidence`, which asserted the suspension before, and `ServiceProcessTest.aCallThatDoesNotReturnEndsWithItsDisposableProcessAndSparesTheSharedOne`. No test runs a hanging jar through a whole cluster.
 

@@ -25,5 +25,13 @@ and `aReplayRepeatsTheFailureOfAStringHashAfterTheJvmHasOptimizedIt`. Today's pr
 
 **What remains.** A batch in which one call site was optimized and another was not, unless one of those patterns matches it. A copy that signed nothing replays the rejection.
 
-**Open: initializers.** A model activated a jar on an optimized, real 0.4.0 whose static initializer hashed `μg`. A replay runs initializers only with the throwing hash, so no mode repeats a request that used that class. `ServiceIsolationTest.aReplayWithTheOptimizedStringHashUsesItInInitializersToo` is the expected failure.
-No fix was tried. One would give that mode its own `InstancePool`, and must consider that an interned literal keeps its hash for the other modes.
+## Initializers
+
+A model activated a jar on an optimized, real 0.4.0 whose static initializer hashed `μg`. A replay ran initializers only with the throwing hash, so no mode repeated a request that used that class.
+
+**Fix.** If the hash throws while a jar loads, `ReplayInstances` creates a second pool on demand, whose initializers have the working hash. `LegacyReplay` repeats its patterns with that pool.
+If the service cannot be constructed with the throwing hash, that pool is the only one. An interned literal then keeps its hash for the other modes, as it did in the JVM of 0.4.0.
+
+**Tests.** `ServiceIsolationTest.aReplayWithTheOptimizedStringHashUsesItInInitializersToo`, which was an expected failure, and `InitializerReplayTest`.
+
+**Cost.** One more load of such a jar, at the first contradiction. The search's 16,384 calls are shared by more variants.

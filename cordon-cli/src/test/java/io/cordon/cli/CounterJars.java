@@ -8,6 +8,10 @@ import java.nio.file.Path;
 
 /** Compiles variants of the example service. */
 final class CounterJars {
+  /** An expression that retains arrays of 96 MiB until the heap is full. */
+  static final String EXHAUST_HEAP =
+      "java.util.stream.Stream.generate(() -> new java.util.concurrent.atomic.AtomicLongArray(12 << 20)).toList()";
+
   static final Path EXAMPLE = Path.of("../examples/counter");
 
   private CounterJars() {}

@@ -424,7 +424,7 @@ class OperationsIT {
 
   private void startClusterAndFailService(int replicaCount, int... hostCounts) throws IOException {
     firstStep =
-        "(name.length == 1 ? 1 : new java.util.concurrent.atomic.AtomicLongArray(Integer.MAX_VALUE).length())";
+        "(name.length == 1 ? 1 : java.util.Optional.<Integer>empty().orElseThrow(OutOfMemoryError::new))";
     startClusterWithReplicas(/* objectCount= */ 1, replicaCount, hostCounts);
     Path key = cluster.root.resolve("clients/client-0000.key");
     assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())

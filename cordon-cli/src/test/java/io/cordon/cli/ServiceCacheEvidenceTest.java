@@ -6,29 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.evidence.ExecutionInput;
 import io.cordon.evidence.WrongExecutionBuilder;
-import io.cordon.execution.BatchExecutor;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.execution.ExecutedBatch;
 import io.cordon.execution.ObjectState;
-import io.cordon.execution.RequestAuthenticator;
 import io.cordon.execution.RuleSet;
 import io.cordon.fixtures.ExpectedFailure;
-import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.ServiceCatalog;
-import io.cordon.manager.ServiceJar;
-import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.MessageDigests;
-import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Evidence;
-import io.cordon.protocol.proto.OrderEntry;
-import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.ResultStatus;
@@ -38,18 +28,16 @@ import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.replica.execution.ExecutionPipeline.Step;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each {@link ServiceCatalog} stands for one host, with its own caches. */
-class ServiceCacheEvidenceTest {
+class ServiceCacheEvidenceTest extends JarBatchFixture {
   private static final String RECURSIVE_CACHE =
       """
       static final java.util.Set<Integer> CACHE = new java.util.HashSet<>();
@@ -72,13 +60,6 @@ class ServiceCacheEvidenceTest {
         return 1;
       }
       """;
-
-  @TempDir Path directory;
-  private int containmentVersion = ServiceJar.CONTAINMENT_VERSION;
-  private RuleSet ruleSet = RuleSet.CURRENT;
-  private ServiceVersion version;
-  private TestCluster cluster;
-  private BatchExecutor executor;
 
   @Test
   void aRunningAndARestartedHostComputeTheSameHeader() throws IOException {
@@ -408,12 +389,6 @@ class ServiceCacheEvidenceTest {
         .hasSize(expectedCount);
   }
 
-  private static List<Long> listCounts(ExecutedBatch executed) {
-    return executed.results().stream()
-        .map(result -> result.getPayload().asReadOnlyByteBuffer().getLong())
-        .toList();
-  }
-
   /** Returns the longest loop that {@code host} executes, and the shortest that it rejects. */
   private List<ExecutionInput> findInputsAtStepLimit(ServiceCatalog host) {
     int count = 0;
@@ -429,55 +404,6 @@ class ServiceCacheEvidenceTest {
     return Stream.generate(() -> executeBatch(new ServiceCatalog(directory), input).header())
         .limit(3)
         .toList();
-  }
-
-  private void installJar(String declarations) throws IOException {
-    Path jar = CounterJars.buildJar(directory.resolve("a.jar"), "computeStep(name)", declarations);
-    version =
-        ServiceVersion.newBuilder()
-            .setName("counter")
-            .setContainmentVersion(containmentVersion)
-            .setJarDigest(ServiceJar.openJar(jar).getDigest())
-            .build();
-    cluster =
-        TestCluster.newBuilder()
-            .setObjects(1, 4)
-            .customizeGenesis(genesis -> genesis.setService(version))
-            .build();
-    executor =
-        new BatchExecutor(cluster.getIdentity(), new RequestAuthenticator(cluster.getIdentity()));
-  }
-
-  private ExecutionInput createInput(String... payloads) {
-    Batch.Builder batch = Batch.newBuilder();
-    for (String payload : payloads) {
-      ByteString bytes = ByteString.copyFromUtf8(payload);
-      batch.addRequests(
-          cluster.signRequest(
-              Request.newBuilder().setRequestId(bytes).setPayload(bytes).setDeadlineMs(2).build()));
-    }
-    ClientDirectory clients =
-        new ClientDirectory(cluster.getGenesis(), cluster.getIdentity().getInitialConfig());
-    OrderEntry entry =
-        OrderEntry.newBuilder()
-            .setHeight(1)
-            .setPreviousOrderHash(cluster.getIdentity().computeInitialOrderHash(0))
-            .setBatchDigest(MessageDigests.hashBatch(batch.build()))
-            .setLogTimeMs(1)
-            .setRecordsChanges(ruleSet != RuleSet.RELEASE_0_3)
-            .setIsolatesRequests(ruleSet == RuleSet.CURRENT)
-            .setConfigDigest(clients.getConfigDigest())
-            .build();
-    return new ExecutionInput(entry, batch.build(), clients);
-  }
-
-  private ExecutedBatch executeBatch(ServiceCatalog host, ExecutionInput input) {
-    return executor.executeBatch(
-        ObjectState.EMPTY,
-        input.entry(),
-        input.batch(),
-        input.clients(),
-        host.findService(version, input.entry(), input.batch()).orElseThrow());
   }
 
   private Evidence accuseWrongRoot(ExecutionInput input) throws InvalidMessageException {

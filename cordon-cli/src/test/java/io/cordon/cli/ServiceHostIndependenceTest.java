@@ -1,15 +1,19 @@
 package io.cordon.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.api.Service;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ChildJvms;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +68,12 @@ class ServiceHostIndependenceTest {
       skipList   | { int[] count = {0}; var set = new java.util.concurrent.ConcurrentSkipListSet<Integer>((a, b) -> { count[0]++; return a - b; }); for (int i = 0; i < 500; i++) set.add(i); return count[0]; }
       xml        | javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new ByteArrayInputStream("<a>b</a>".getBytes())).getDocumentElement().getTextContent()
       givenIv    | { var cipher = javax.crypto.Cipher.getInstance("AES/GCM/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[32], "AES"), new javax.crypto.spec.GCMParameterSpec(128, new byte[12])); return Arrays.hashCode(cipher.doFinal()); }
+      trustStore | { var factory = javax.net.ssl.TrustManagerFactory.getInstance("PKIX"); factory.init((java.security.KeyStore) null); return ((javax.net.ssl.X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers().length; }
+      override   | Currency.getInstance(Locale.JAPAN)
+      codeSource | Service.class.getProtectionDomain().getCodeSource() + " " + java.sql.Date.class.getProtectionDomain().getCodeSource()
+      module     | String.class.getModule().getDescriptor().toNameAndVersion() + " " + java.sql.Date.class.getModule().getDescriptor().version().get()
+      month      | java.time.Month.DECEMBER.getDisplayName(java.time.format.TextStyle.FULL, Locale.GERMANY)
+      lookup     | new java.net.InetSocketAddress("localhost", 1).isUnresolved()
       cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
       deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
       scanner    | new Scanner(java.nio.file.Path.of(HOST_FILE)).next()
@@ -70,6 +81,10 @@ class ServiceHostIndependenceTest {
       realPath   | java.nio.file.Path.of(".").toRealPath()
       entity     | javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse("file:" + HOST_FILE).getDocumentElement().getTextContent()
       segment    | java.lang.foreign.MemorySegment.ofArray(new double[1]).byteSize()
+      jdkFile    | new Scanner(java.nio.file.Path.of(JDK_DIRECTORY, "release")).next()
+      urlLoader  | new java.net.URLClassLoader(new java.net.URL[] {java.nio.file.Path.of(HOST_FILE).getParent().toUri().resolve("/").toURL()}).getResource(HOST_FILE.substring(1))
+      moduleFile | ModuleLayer.boot().configuration().findModule("java.sql").get().reference().open().read("java/sql/Date.class").get().remaining()
+      socket     | { try { return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse("http://127.0.0.1:" + SERVER_PORT + "/"); } catch (IOException e) { return "attempted"; } }
       """;
 
   private static final String DECLARATIONS =
@@ -100,8 +115,18 @@ class ServiceHostIndependenceTest {
   private static Path jar;
   private static Service service;
 
+  /** Its port refuses connections. */
+  private static Socket reservedSocket;
+
+  @AfterAll
+  static void closeSocket() throws IOException {
+    reservedSocket.close();
+  }
+
   @BeforeAll
   static void buildJar() throws IOException {
+    reservedSocket = new Socket();
+    reservedSocket.bind(new InetSocketAddress("127.0.0.1", 0));
     StringBuilder methods = new StringBuilder();
     StringBuilder cases = new StringBuilder();
     for (String line : EXPRESSIONS.lines().toList()) {
@@ -125,20 +150,24 @@ class ServiceHostIndependenceTest {
               }
               static Object evaluate(String name, double zero) throws Exception { return switch (name) { %s default -> null; }; }
               static final String HOST_FILE = "%s";
+              static final String JDK_DIRECTORY = "%s";
+              static final int SERVER_PORT = %d;
               %s %s
             }
             """
                 .formatted(
                     cases,
                     Files.writeString(directory.resolve("host.xml"), "<a>b</a>"),
+                    ChildJvms.getJavaHome(),
+                    reservedSocket.getLocalPort(),
                     methods,
                     DECLARATIONS));
     service = ServiceJar.openJar(jar).getService();
   }
 
-  /** The second host. It prints the results of the jar that the argument names. */
+  /** The second host. Its arguments are the jar, and a pattern of the expressions' names. */
   public static void main(String[] arguments) throws IOException {
-    evaluateAll(ServiceJar.openJar(Path.of(arguments[0])).getService())
+    evaluateMatching(ServiceJar.openJar(Path.of(arguments[0])).getService(), arguments[1])
         .forEach((name, value) -> System.out.println(OUTPUT_PREFIX + name + " " + value));
   }
 
@@ -150,7 +179,23 @@ class ServiceHostIndependenceTest {
         assertThat(evaluate(service, name + " 20000")).isEqualTo(firstResult);
       }
     }
-    assertThat(runOtherHost()).isEqualTo(evaluateAll(service));
+    assertThat(runOtherHost(createRestrictedJdk("jdk"), ".*")).isEqualTo(evaluateAll(service));
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Nothing binds a service version to the code and the locale data of one JDK build",
+      messagePattern = "(?s)result on another build.*Dezembar")
+  void aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult() throws Exception {
+    Path javaHome = createRestrictedJdk("later-jdk");
+    Path image = javaHome.resolve("lib/modules");
+    String content = Files.readString(image, ISO_8859_1);
+    Files.delete(image);
+    Files.writeString(image, content.replace("Dezember", "Dezembar"), ISO_8859_1);
+
+    assertThat(runOtherHost(javaHome, "month").get("month"))
+        .as("result on another build")
+        .isEqualTo(evaluate(service, "month 1"));
   }
 
   /** The log time is 1 ms. */
@@ -173,6 +218,10 @@ class ServiceHostIndependenceTest {
       resource  | null null null false
       alignment | 0 5
       security  | 12 pkcs12 2147483647
+      trustStore | 0
+      codeSource | null null
+      module    | java.base@25 25
+      lookup    | true
       rotation  | 0
       zone      | -07:00 -25200000 [2026a]
       finalizer | 0
@@ -190,7 +239,17 @@ class ServiceHostIndependenceTest {
         .filteredOn(result -> result.getValue().startsWith("RESULT_STATUS"))
         .extracting(Map.Entry::getKey)
         .containsExactly(
-            "cipher", "deflater", "scanner", "stream", "realPath", "entity", "segment");
+            "cipher",
+            "deflater",
+            "scanner",
+            "stream",
+            "realPath",
+            "entity",
+            "segment",
+            "jdkFile",
+            "urlLoader",
+            "moduleFile",
+            "socket");
   }
 
   @ParameterizedTest
@@ -214,12 +273,8 @@ class ServiceHostIndependenceTest {
     assertThat(evaluate(olderService, "resource 1")).doesNotContain("null").endsWith("true");
   }
 
-  private static Map<String, String> runOtherHost() throws Exception {
-    Path javaHome =
-        createRestrictedJdk(
-            Path.of(
-                System.getenv()
-                    .getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString())));
+  private static Map<String, String> runOtherHost(Path javaHome, String namePattern)
+      throws Exception {
     List<String> command =
         new ArrayList<>(List.of(javaHome + "/bin/java", "-XX:TieredStopAtLevel=1"));
     command.add("-D" + RemoteService.INTERPRETER_PROPERTY + "=true");
@@ -234,7 +289,8 @@ class ServiceHostIndependenceTest {
             "-cp",
             ChildJvms.getClassPath(),
             ServiceHostIndependenceTest.class.getName(),
-            jar.toString()));
+            jar.toString(),
+            namePattern));
     Path output = directory.resolve("output.txt");
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("LC_ALL", "C");
@@ -250,9 +306,12 @@ class ServiceHostIndependenceTest {
     return results;
   }
 
-  /** Returns a JDK with another {@code java.security}. A JVM finds its home by its own files. */
-  private static Path createRestrictedJdk(Path source) throws IOException {
-    Path target = directory.resolve("jdk");
+  /** Returns a JDK with other configuration files. A JVM finds its home by its own files. */
+  private static Path createRestrictedJdk(String directoryName) throws IOException {
+    Path source =
+        Path.of(
+            System.getenv().getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString()));
+    Path target = directory.resolve(directoryName);
     for (String name : List.of("bin", "conf", "lib")) {
       try (Stream<Path> files = Files.walk(source.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -270,14 +329,23 @@ class ServiceHostIndependenceTest {
         target.resolve("conf/security/java.security"),
         "\nsecurity.provider.12=\nkeystore.type=jks\ncrypto.policy=limited\n",
         StandardOpenOption.APPEND);
+    Files.writeString(target.resolve("lib/currency.properties"), "JP=JPZ,999,0\n");
+    Path policy = target.resolve("conf/security/policy/unlimited/default_local.policy");
+    Files.delete(policy);
+    Files.writeString(policy, "grant { permission javax.crypto.CryptoPermission *, 128; };\n");
     return target;
   }
 
   private static Map<String, String> evaluateAll(Service probe) {
+    return evaluateMatching(probe, ".*");
+  }
+
+  private static Map<String, String> evaluateMatching(Service probe, String namePattern) {
     Map<String, String> results = new LinkedHashMap<>();
     EXPRESSIONS
         .lines()
         .map(line -> line.split(" ", 2)[0])
+        .filter(name -> name.matches(namePattern))
         .forEach(name -> results.put(name, evaluate(probe, name + " 1")));
     return results;
   }

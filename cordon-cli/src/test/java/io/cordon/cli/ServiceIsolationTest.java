@@ -11,7 +11,6 @@ import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.RuleSet;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -114,9 +113,6 @@ class ServiceIsolationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A replay of release 0.4.0 runs a jar's initializers only with the throwing hash",
-      messagePattern = "Could not initialize class")
   void aReplayWithTheOptimizedStringHashUsesItInInitializersToo() throws IOException {
     buildJar(
         "return name.length == 0 ? Units.HASH : new String(name, \"UTF-8\").hashCode();",

@@ -13,13 +13,17 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceJar;
+import io.cordon.manager.serviceprocess.CallTimeout;
 import io.cordon.manager.serviceprocess.DisposableProcess;
+import io.cordon.protocol.proto.Result;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,10 +80,27 @@ class ServiceProcessTest {
   }
 
   @Test
+  void aCallThatTimesOutEndsTheSharedProcessAndIsNotRepeated() throws IOException {
+    Service service = loadService("if (name.length > 1) \"a\".repeat(60).matches(\"(.*a){30}b\");");
+    assertThat(readResult(service, "a")).isEqualTo(1);
+    ProcessHandle sharedProcess = ServiceProcessProbe.findProcess();
+    CallTimeout timeout = new CallTimeout(Duration.ofSeconds(1));
+
+    CompletableFuture<Result> hungCall =
+        CompletableFuture.supplyAsync(() -> timeout.runTask(() -> executeRequest(service, "hang")));
+
+    assertThat(hungCall)
+        .failsWithin(Duration.ofSeconds(60))
+        .withThrowableOfType(ExecutionException.class)
+        .withCauseInstanceOf(InternalError.class);
+    assertThat(timeout.hasKilledProcess()).isTrue();
+    assertThat(readResult(service, "a")).isEqualTo(1);
+    assertThat(sharedProcess.isAlive()).isFalse();
+  }
+
+  @Test
   void anExhaustedHeapGivesNoResultAndLaterRequestsExecute() throws IOException {
-    Service service =
-        loadService(
-            "if (name.length > 1) new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);");
+    Service service = loadService("if (name.length > 1) %s;".formatted(CounterJars.EXHAUST_HEAP));
 
     assertThatThrownBy(() -> executeRequest(service, "large")).isInstanceOf(OutOfMemoryError.class);
     assertThat(readResult(service, "a")).isEqualTo(1);
@@ -181,21 +202,55 @@ class ServiceProcessTest {
             """
             if (name.length > 1) {
               System.getProperties().put("exhausted", "");
-              new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);
+              %s;
             }
             if (System.getProperties().containsKey("exhausted")) throw new NoClassDefFoundError("Could not initialize class java.util.Formatter");
-            """);
+            """
+                .formatted(CounterJars.EXHAUST_HEAP));
     assertThatThrownBy(() -> executeRequest(service, "large")).isInstanceOf(OutOfMemoryError.class);
     assertThat(readResult(service, "a")).isEqualTo(1);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A request that needs more than the heap stops its object, and gets no rejection",
-      messagePattern = "(?s)failure of the host.*OutOfMemoryError")
   void aRequestThatExhaustsTheHeapIsRejected() throws IOException {
     Service service =
         loadService("new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);");
+    assertThatCode(() -> executeRequest(service, "a"))
+        .as("failure of the host")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void anOversizedArrayInsideTheJdkIsARejectionFromContainmentVersion3() throws IOException {
+    Service service =
+        loadService(
+            """
+            int size = name[1] == '+' ? (128 << 20) + 8 : 128 << 20;
+            try {
+              switch (name[0]) {
+                case '0' -> new java.util.concurrent.atomic.AtomicLongArray(size / 8);
+                case '1' -> new java.util.concurrent.ArrayBlockingQueue<>(size / 4);
+                case '2' -> new java.io.BufferedOutputStream(System.out, size);
+                default -> new java.io.PushbackReader(new java.io.StringReader(""), size / 2);
+              }
+            } catch (Throwable e) {}
+            """);
+
+    for (String index : "0123".split("")) {
+      assertThat(readResult(service, index + "=")).isEqualTo(1);
+      assertThat(executeRequest(service, index + "+").getStatus())
+          .as("case %s", index)
+          .isEqualTo(RESULT_STATUS_BUDGET_EXCEEDED);
+    }
+    assertThat(readResult(ServiceJar.openJar(jar).getService(2), "0+")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Only the heap limits the sum of a request's live objects, so it gets no rejection",
+      messagePattern = "(?s)failure of the host.*OutOfMemoryError")
+  void aRequestWhoseLiveObjectsExhaustTheHeapIsRejected() throws IOException {
+    Service service = loadService(CounterJars.EXHAUST_HEAP + ";");
     assertThatCode(() -> executeRequest(service, "a"))
         .as("failure of the host")
         .doesNotThrowAnyException();
@@ -206,9 +261,10 @@ class ServiceProcessTest {
     Service service =
         loadService(
             """
-            java.util.concurrent.Callable<Object> task = () -> new java.util.concurrent.atomic.AtomicLongArray(2_000_000_000);
+            java.util.concurrent.Callable<Object> task = () -> %s;
             new java.util.concurrent.FutureTask<>(task).run();
-            """);
+            """
+                .formatted(CounterJars.EXHAUST_HEAP));
     assertThatThrownBy(() -> executeRequest(service, "a")).isInstanceOf(OutOfMemoryError.class);
   }
 

@@ -200,7 +200,7 @@ final class VerificationQueue {
         context
             .getEnvironment()
             .compute(
-                addTimeoutIfNeeded(
+                addTimeout(
                     () -> ClaimCheck.checkClaim(verifier, chain, globalState, groups, delivery)),
                 check -> finishVerification(source, turn, check));
       }
@@ -239,14 +239,13 @@ final class VerificationQueue {
 
   /**
    * A liar can invent a state on which a jar never returns, and a thread cannot be stopped. While
-   * such a call runs, further verifications get a process that can, so at most two threads are
-   * lost.
+   * such a call runs, further verifications get a process of their own.
    */
-  private Supplier<ClaimCheck> addTimeoutIfNeeded(Supplier<ClaimCheck> task) {
+  private Supplier<ClaimCheck> addTimeout(Supplier<ClaimCheck> task) {
     return sources.values().stream()
             .anyMatch(source -> source.currentTurn != null && source.currentTurn.isOverdue)
         ? () -> resolver.runWithTimeout(task)
-        : task;
+        : () -> resolver.runWithSharedTimeout(task);
   }
 
   private boolean isSlotBusy(AccusingDomain.Turn turn) {

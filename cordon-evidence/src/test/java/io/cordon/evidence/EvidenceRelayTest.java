@@ -97,6 +97,15 @@ class EvidenceRelayTest {
   }
 
   @Test
+  void theFirstVerificationHasATimeoutInTheSharedProcess() throws InvalidMessageException {
+    cluster.getRelay(0).submitAccusation(history.proveWrongRoot(LIAR));
+    assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
+
+    assertThat(cluster.serviceTimeoutFlags).containsOnly(false);
+    assertThat(cluster.sharedTimeoutCount).isPositive();
+  }
+
+  @Test
   void listedEvidenceSurvivesAPowerCutAndGivesAValidRecord() throws InvalidMessageException {
     cluster.getRelay(0).submitAccusation(history.proveWrongRoot(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();

@@ -54,6 +54,9 @@ final class RelayCluster {
   /** For each lookup of the service, whether a timeout would have ended its calls. */
   final List<Boolean> serviceTimeoutFlags = new ArrayList<>();
 
+  /** The verifications whose calls a timeout would have ended in the shared process. */
+  int sharedTimeoutCount;
+
   private final class RecordingResolver implements ServiceResolver {
     private boolean hasTimeout;
 
@@ -61,6 +64,12 @@ final class RelayCluster {
     public Optional<Service> findService(ServiceVersion version) {
       serviceTimeoutFlags.add(hasTimeout);
       return CounterService.RESOLVER.findService(version);
+    }
+
+    @Override
+    public <T> T runWithSharedTimeout(Supplier<T> task) {
+      sharedTimeoutCount++;
+      return task.get();
     }
 
     @Override

@@ -34,8 +34,25 @@ public interface CachingService extends Service {
     /** Filled caches saved steps. */
     RAISED_STEP_LIMIT,
 
-    /** In release 0.4.0, the hash of a string outside Latin-1 threw except in optimized code. */
-    OPTIMIZED_STRING_HASH
+    /**
+     * In release 0.4.0, the hash of a string outside Latin-1 threw except in optimized code. Here
+     * it works in the call and in the jar's initializers.
+     */
+    OPTIMIZED_STRING_HASH,
+
+    /** That hash works in the call, and has thrown in the initializers. */
+    OPTIMIZED_CALL_HASH,
+
+    /** That hash has worked in the initializers, and throws in the call. */
+    OPTIMIZED_INITIALIZER_HASH;
+
+    public boolean optimizesCallHash() {
+      return this == OPTIMIZED_STRING_HASH || this == OPTIMIZED_CALL_HASH;
+    }
+
+    public boolean optimizesInitializerHash() {
+      return this == OPTIMIZED_STRING_HASH || this == OPTIMIZED_INITIALIZER_HASH;
+    }
   }
 
   /**

@@ -24,6 +24,8 @@ public final class LegacyReplay {
     RAISED_STEP_LIMIT,
     STEP_LIMIT_EXCEEDED,
     DEPTH_LIMIT_EXCEEDED,
+    OPTIMIZED_CALL_HASH,
+    OPTIMIZED_INITIALIZER_HASH,
     OPTIMIZED_STRING_HASH
   }
 
@@ -53,7 +55,10 @@ public final class LegacyReplay {
       executed = executeVariants(_ -> Variant.RAISED_STEP_LIMIT);
     }
     if (contradictsSignature.test(executed.header())) {
-      executed = optimizeStringHash(firstReplay);
+      executed = optimizeStringHash(firstReplay, Variant.UNCHANGED, Variant.OPTIMIZED_CALL_HASH);
+    }
+    if (contradictsSignature.test(executed.header())) {
+      executed = optimizeInitializers();
     }
     Variant[] variants = Variant.values();
     for (int variantIndex = 1; variantIndex < variants.length; variantIndex++) {
@@ -67,22 +72,29 @@ public final class LegacyReplay {
   }
 
   /** The JVM can have optimized or deoptimized the hash before any call that it changes. */
-  private ExecutedBatch optimizeStringHash(ExecutedBatch firstReplay) {
-    ExecutedBatch executed = executeVariants(_ -> Variant.OPTIMIZED_STRING_HASH);
-    int callCount = executed.header().equals(firstReplay.header()) ? 0 : executed.results().size();
+  private ExecutedBatch optimizeStringHash(
+      ExecutedBatch throwingReplay, Variant throwing, Variant optimized) {
+    ExecutedBatch executed = executeVariants(_ -> optimized);
+    int callCount =
+        executed.header().equals(throwingReplay.header()) ? 0 : executed.results().size();
     for (int index = 1; index < callCount && canContinue(executed); index++) {
       int firstIndex = index;
-      executed =
-          executeVariants(
-              call -> call < firstIndex ? Variant.UNCHANGED : Variant.OPTIMIZED_STRING_HASH);
+      executed = executeVariants(call -> call < firstIndex ? throwing : optimized);
     }
     for (int index = 1; index < callCount && canContinue(executed); index++) {
       int endIndex = index;
-      executed =
-          executeVariants(
-              call -> call < endIndex ? Variant.OPTIMIZED_STRING_HASH : Variant.UNCHANGED);
+      executed = executeVariants(call -> call < endIndex ? optimized : throwing);
     }
     return executed;
+  }
+
+  /** The JVM can have optimized the hash before it loaded the jar. */
+  private ExecutedBatch optimizeInitializers() {
+    ExecutedBatch executed = executeVariants(_ -> Variant.OPTIMIZED_INITIALIZER_HASH);
+    return contradictsSignature.test(executed.header())
+        ? optimizeStringHash(
+            executed, Variant.OPTIMIZED_INITIALIZER_HASH, Variant.OPTIMIZED_STRING_HASH)
+        : executed;
   }
 
   private boolean canContinue(ExecutedBatch executed) {
@@ -130,6 +142,8 @@ public final class LegacyReplay {
       ReplayMode mode =
           switch (variant) {
             case RAISED_STEP_LIMIT -> ReplayMode.RAISED_STEP_LIMIT;
+            case OPTIMIZED_CALL_HASH -> ReplayMode.OPTIMIZED_CALL_HASH;
+            case OPTIMIZED_INITIALIZER_HASH -> ReplayMode.OPTIMIZED_INITIALIZER_HASH;
             case OPTIMIZED_STRING_HASH -> ReplayMode.OPTIMIZED_STRING_HASH;
             default -> ReplayMode.DEFAULT;
           };

@@ -49,6 +49,14 @@ public interface ServiceResolver {
     return task.get();
   }
 
+  /**
+   * Like {@link #runWithTimeout}, but starts no process. A call that times out interrupts those of
+   * all objects, so later tasks run as in that method.
+   */
+  default <T> T runWithSharedTimeout(Supplier<T> task) {
+    return task.get();
+  }
+
   /** Returns the SHA-256 of each service jar that this host has loaded. */
   default List<ByteString> listJarDigests() {
     return List.of();

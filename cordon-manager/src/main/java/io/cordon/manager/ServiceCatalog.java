@@ -6,6 +6,7 @@ import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceResolver;
+import io.cordon.manager.serviceprocess.CallTimeout;
 import io.cordon.manager.serviceprocess.DisposableProcess;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.files.InvalidFileException;
@@ -41,6 +42,9 @@ public final class ServiceCatalog implements ServiceResolver {
   /** Includes the start of a JVM on a busy host with one core. */
   private static final Duration TASK_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Exceeds the load of a jar after the start of a JVM. */
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
   /** The directory of jars, in a host directory and next to a client's genesis file. */
   public static final String DIRECTORY_NAME = "services";
 
@@ -56,6 +60,7 @@ public final class ServiceCatalog implements ServiceResolver {
   private final Map<Path, FileVersion> scannedFiles = new HashMap<>();
   private final AtomicReference<@Nullable ServiceVersion> firstJarVersion = new AtomicReference<>();
   private final AtomicBoolean processRequested = new AtomicBoolean();
+  private final CallTimeout callTimeout = new CallTimeout(CALL_TIMEOUT);
   private long lastScanNs = System.nanoTime() - SCAN_INTERVAL_NS;
 
   /** The directory may be null or absent. */
@@ -135,7 +140,12 @@ public final class ServiceCatalog implements ServiceResolver {
 
   @Override
   public <T> T runWithTimeout(Supplier<T> task) {
-    return DisposableProcess.runTask(task, TASK_TIMEOUT);
+    return callTimeout.runTask(() -> DisposableProcess.runTask(task, TASK_TIMEOUT));
+  }
+
+  @Override
+  public <T> T runWithSharedTimeout(Supplier<T> task) {
+    return callTimeout.hasKilledProcess() ? runWithTimeout(task) : callTimeout.runTask(task);
   }
 
   private Optional<ServiceJar> findJarByDigest(ByteString digest) {

@@ -152,6 +152,13 @@ public final class CallMeter {
     }
   }
 
+  /** Precedes the allocation of any other array inside the JDK that no heap needs to hold. */
+  public static void countOversizedArray() {
+    if (getContainmentVersion() > 2) {
+      countSteps(Integer.MAX_VALUE);
+    }
+  }
+
   /** Returns the hash of a new object of the jar. Like an identity hash, it is not negative. */
   public static int createObjectHash() {
     return CURRENT.isBound() ? (++CURRENT.get().hashedObjectCount * HASH_MULTIPLIER) >>> 1 : 0;

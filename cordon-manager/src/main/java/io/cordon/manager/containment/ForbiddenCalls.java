@@ -56,8 +56,17 @@ final class ForbiddenCalls {
               "java/(lang/|security/Secure|net/URL)ClassLoader.defineClass",
               "java/lang/invoke/MethodHandles[$]Lookup.define"));
 
-  /** Version 3 adds the access to addresses and to the bytes of an array of numbers. */
-  private static final Pattern VERSION_3_METHODS = Pattern.compile("java/lang/foreign/");
+  /**
+   * Version 3 adds the access to addresses, to the bytes of an array of numbers, and to the files
+   * of class loaders.
+   */
+  private static final Pattern VERSION_3_METHODS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/foreign/",
+              "java/lang/module/Module(Finder|Reference)",
+              "java/net/URLClassLoader.(<init>|newInstance)"));
 
   private ForbiddenCalls() {}
 

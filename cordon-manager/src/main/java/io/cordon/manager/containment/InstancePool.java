@@ -1,6 +1,7 @@
 package io.cordon.manager.containment;
 
 import io.cordon.execution.RuleSet;
+import io.cordon.manager.jdkhooks.ServiceThread;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ final class InstancePool implements InstanceProvider {
   private final List<String> statefulClassNames;
   private final int containmentVersion;
   private final RuleSet ruleSet;
+  private final boolean isStringHashOptimized;
   private final InstanceHeap heap;
   private final InstanceHeap.Account account;
 
@@ -42,8 +44,10 @@ final class InstancePool implements InstanceProvider {
       List<String> statefulClassNames,
       int containmentVersion,
       RuleSet ruleSet,
-      long jarBytes)
+      long jarBytes,
+      boolean isStringHashOptimized)
       throws ReflectiveOperationException {
+    this.isStringHashOptimized = isStringHashOptimized;
     this.ruleSet = ruleSet;
     this.loaderFactory = loaderFactory;
     this.serviceClassName = serviceClassName;
@@ -116,6 +120,11 @@ final class InstancePool implements InstanceProvider {
 
   /** A jar can compare a call's thread with its initializers', so they always differ. */
   private <T, X extends Throwable> T runInitializers(ScopedValue.CallableOp<T, X> call) throws X {
-    return ServiceThreads.runOnNewThread(containmentVersion, call);
+    return ServiceThreads.runOnNewThread(
+        containmentVersion,
+        () -> {
+          ServiceThread.setStringHashOptimized(isStringHashOptimized);
+          return call.call();
+        });
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.CachingService.DiscardedAttemptException;
 import io.cordon.execution.CachingService.LimitExceededException;
+import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.execution.RuleSet;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -57,21 +58,28 @@ public final class MeteredService {
             instrumentedClasses.computeIfAbsent(
                 ByteBuffer.wrap(bytes), _ -> instrumenter.instrumentClass(bytes));
     Supplier<ClassLoader> loaderFactory = () -> new JarClassLoader(entries, transformer);
-    instances =
-        ruleSet == RuleSet.RELEASE_0_3
-            ? new SharedInstance(
-                ServiceThreads.runOnNewThread(
-                    containmentVersion,
-                    () ->
-                        new ServiceInstance(
-                            loaderFactory.get(), className, containmentVersion, ruleSet)))
-            : new InstancePool(
+    ReplayInstances.PoolFactory poolFactory =
+        isStringHashOptimized ->
+            new InstancePool(
                 loaderFactory,
                 className,
                 ClassInstrumenter.listStatefulClasses(entries),
                 containmentVersion,
                 ruleSet,
-                entries.values().stream().mapToLong(bytes -> bytes.length).sum());
+                entries.values().stream().mapToLong(bytes -> bytes.length).sum(),
+                isStringHashOptimized);
+    instances =
+        switch (ruleSet) {
+          case RELEASE_0_3 ->
+              new SharedInstance(
+                  ServiceThreads.runOnNewThread(
+                      containmentVersion,
+                      () ->
+                          new ServiceInstance(
+                              loaderFactory.get(), className, containmentVersion, ruleSet)));
+          case RELEASE_0_4 -> new ReplayInstances(poolFactory);
+          case CURRENT -> poolFactory.createPool(/* isStringHashOptimized= */ false);
+        };
   }
 
   public int getContainmentVersion() {
@@ -86,13 +94,13 @@ public final class MeteredService {
   public byte[] executeRequest(
       ServiceContext context,
       byte[] payload,
-      boolean raisesStepLimit,
+      ReplayMode mode,
       LongConsumer stepListener,
       Predicate<RuntimeException> prepareRetry) {
     // The result can be a buffer of the jar, which is then restored.
     Function<Service, byte[]> execution =
         service -> {
-          if (raisesStepLimit) {
+          if (mode == ReplayMode.RAISED_STEP_LIMIT) {
             CallMeter.raiseStepLimit();
           }
           try {
@@ -101,21 +109,23 @@ public final class MeteredService {
             stepListener.accept(chargesStepsToBatch ? CallMeter.getUsedSteps() : 0);
           }
         };
+    InstanceProvider provider = instances.selectInstances(mode);
     if (containmentVersion == 0) {
-      return executeUnderVersion0(context, execution);
+      return executeUnderVersion0(context, provider, execution);
     }
     try {
       return containmentVersion == 1
-          ? instances.runCall(instance -> executeAttempts(instance, execution, prepareRetry))
-          : callJar(execution);
+          ? provider.runCall(instance -> executeAttempts(instance, execution, prepareRetry))
+          : callJar(provider, execution);
     } catch (CallMeter.StepLimitError | CallMeter.DepthLimitError e) {
       throw new LimitExceededException(e);
     }
   }
 
-  private byte[] executeUnderVersion0(ServiceContext context, Function<Service, byte[]> execution) {
+  private byte[] executeUnderVersion0(
+      ServiceContext context, InstanceProvider provider, Function<Service, byte[]> execution) {
     try {
-      return callJar(execution);
+      return callJar(provider, execution);
     } catch (CallMeter.StepLimitError e) {
       try {
         // The whole budget is charged, which bounds the number of such requests in a batch.
@@ -164,7 +174,11 @@ public final class MeteredService {
   }
 
   private <T> T callJar(Function<Service, T> call) {
-    return instances.runCall(
+    return callJar(instances, call);
+  }
+
+  private static <T> T callJar(InstanceProvider provider, Function<Service, T> call) {
+    return provider.runCall(
         instance -> instance.meterCall(() -> call.apply(instance.getService())));
   }
 }

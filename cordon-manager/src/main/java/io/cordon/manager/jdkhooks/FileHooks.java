@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.UnknownHostException;
 import java.util.Properties;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileHooks {
   /** Read before the service process replaces its properties. */
-  private static final String JDK_DIRECTORY = System.getProperty("java.home").concat("/");
+  private static final String JDK_DIRECTORY = System.getProperty("java.home");
 
   private static final String HOOK_PACKAGE = "io.cordon.manager.jdkhooks.";
   private static final String LOADER_PACKAGE = "jdk.internal.loader.";
@@ -48,7 +49,6 @@ public final class FileHooks {
   /** Refuses the access unless the JDK needs it, which happens in another call on each host. */
   public static void checkFileAccess(String path) {
     if (!(Thread.currentThread() instanceof ServiceThread)
-        || path.startsWith(JDK_DIRECTORY)
         || path.startsWith(HostHooks.ABSENT_DIRECTORY)) {
       return;
     }
@@ -74,6 +74,27 @@ public final class FileHooks {
       }
     }
     return name;
+  }
+
+  /** Returns the directory that the JDK's other code no longer finds. */
+  public static String getJdkDirectory() {
+    return JDK_DIRECTORY;
+  }
+
+  /** Returns a class without a code source in place of one of the JDK or of Cordon. */
+  public static Class<?> hideCodeSource(Class<?> type) {
+    return Thread.currentThread() instanceof ServiceThread
+            && type.getClassLoader() instanceof ClassLoader loader
+            && loader.getName() != null
+        ? Object.class
+        : type;
+  }
+
+  /** Precedes the lookup of {@code hostName}, which {@code URL.equals} needs too. */
+  public static void checkNameLookup(String hostName) throws UnknownHostException {
+    if (hidesResources instanceof BooleanSupplier condition && condition.getAsBoolean()) {
+      throw new UnknownHostException(hostName);
+    }
   }
 
   /** Replaces the host's {@code java.security}. */

@@ -18,13 +18,29 @@ public final class JdkHooks implements Comparator<Executable> {
   /** A returned string of this length exceeds the step limit too. It decides results. */
   private static final int MAX_BUFFER_LENGTH = 64 << 20;
 
+  /** The size of a buffer of {@link #MAX_BUFFER_LENGTH} characters. It decides results. */
+  private static final int MAX_ARRAY_BYTES = 2 * MAX_BUFFER_LENGTH;
+
   private static volatile @Nullable Runnable oversizeHandler;
+  private static volatile @Nullable Runnable arrayHandler;
 
   private JdkHooks() {}
 
   /** {@code handler} runs before a buffer exceeds {@link #MAX_BUFFER_LENGTH}, and may throw. */
   public static void setOversizeHandler(Runnable handler) {
     oversizeHandler = handler;
+  }
+
+  /** {@code handler} runs before an array exceeds {@link #MAX_ARRAY_BYTES}, and may throw. */
+  public static void setArrayHandler(Runnable handler) {
+    arrayHandler = handler;
+  }
+
+  public static void checkArraySize(int length, int elementBytes) {
+    if ((long) length * elementBytes > MAX_ARRAY_BYTES
+        && arrayHandler instanceof Runnable handler) {
+      handler.run();
+    }
   }
 
   /** A negative {@code length} has overflowed. */

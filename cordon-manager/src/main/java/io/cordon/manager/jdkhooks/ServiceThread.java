@@ -2,6 +2,7 @@ package io.cordon.manager.jdkhooks;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class ServiceThread extends Thread {
   /** What the JDK's code reads from the clock outside a request: the start of 2026. */
   public static final long DEFAULT_TIME_MS = 1_767_225_600_000L;
+
+  private static final AtomicLong HASH_FAILURE_COUNT = new AtomicLong();
 
   private final List<@Nullable Object> referents = new ArrayList<>();
   private long timeMs = DEFAULT_TIME_MS;
@@ -45,9 +48,16 @@ public final class ServiceThread extends Thread {
 
   /** In a replay of release 0.4.0, returns the null that only optimized code did not read. */
   public static @Nullable Object filterStringAccess(Object access) {
-    return currentThread() instanceof ServiceThread thread && !thread.isStringHashOptimized
-        ? null
-        : access;
+    if (currentThread() instanceof ServiceThread thread && !thread.isStringHashOptimized) {
+      HASH_FAILURE_COUNT.incrementAndGet();
+      return null;
+    }
+    return access;
+  }
+
+  /** Returns how often {@link #filterStringAccess} has returned null, on any thread. */
+  public static long getHashFailureCount() {
+    return HASH_FAILURE_COUNT.get();
   }
 
   /** In a replay of release 0.4.0, returns the null that optimized code read too. */

@@ -138,14 +138,10 @@ final class CallHandler {
     return () -> {
       try {
         ServiceThread.setTimeMs(context.getLogTimeMs());
-        ServiceThread.setStringHashOptimized(mode == ReplayMode.OPTIMIZED_STRING_HASH);
+        ServiceThread.setStringHashOptimized(mode.optimizesCallHash());
         byte[] result =
             service.executeRequest(
-                context,
-                payload,
-                mode == ReplayMode.RAISED_STEP_LIMIT,
-                context::recordSteps,
-                context::prepareRetry);
+                context, payload, mode, context::recordSteps, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -56,15 +57,16 @@ final class ConnectionPool {
       Exchange<MessageType> call, Exchange<T> resultReader, BooleanSupplier prepareRetry) {
     lastCallNs = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
+      CompletableFuture<Void> timer = CallTimeout.startTimer(kind);
       try {
         return attemptCall(call, resultReader);
       } catch (IOException e) {
         closeConnections(idleConnections);
-        if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
+        if (attempt == MAX_ATTEMPTS || timer.isDone() || !prepareRetry.getAsBoolean()) {
           throw new InternalError("the service process is unavailable", e);
         }
       } catch (OutOfMemoryError e) {
-        if (!DisposableProcess.isInUse()) {
+        if (!DisposableProcess.isInUse(kind)) {
           ServiceProcess.recordHeapExhaustion(kind);
         }
         if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
@@ -72,13 +74,15 @@ final class ConnectionPool {
         }
       } catch (LinkageError e) {
         // A class of the JDK whose initializer lacked memory stays unusable in that process.
-        if (DisposableProcess.isInUse() || !ServiceProcess.stopIfHeapWasExhausted(kind)) {
+        if (DisposableProcess.isInUse(kind) || !ServiceProcess.stopIfHeapWasExhausted(kind)) {
           throw e;
         }
         closeConnections(idleConnections);
         if (attempt == MAX_ATTEMPTS || !prepareRetry.getAsBoolean()) {
           throw e;
         }
+      } finally {
+        timer.complete(null);
       }
     }
   }
@@ -133,7 +137,7 @@ final class ConnectionPool {
 
   /** In the other kinds of process, a jar that is loaded again could behave differently. */
   private void unloadOtherJars() {
-    if (kind != ProcessKind.CURRENT || DisposableProcess.isInUse()) {
+    if (kind != ProcessKind.CURRENT || DisposableProcess.isInUse(kind)) {
       return;
     }
     synchronized (UNLOADABLE_POOLS) {

@@ -37,29 +37,31 @@ public final class DisposableProcess {
     }
   }
 
-  /** Returns whether this thread runs a task, whose calls must not affect the shared process. */
-  static boolean isInUse() {
-    return CURRENT.isBound();
+  /**
+   * Returns whether this thread's calls must not affect the shared process of {@code kind}. In the
+   * other kinds, a result can depend on the jars that were loaded before.
+   */
+  static boolean isInUse(ProcessKind kind) {
+    return CURRENT.isBound() && kind == ProcessKind.CURRENT;
   }
 
   /** Returns the pool for this thread's calls of {@code code}. */
   static ConnectionPool selectPool(ConnectionPool sharedPool, ServiceCode code) {
-    return isInUse()
+    return isInUse(ProcessKind.selectKind(code))
         ? CURRENT.get().poolsBySharedPool.computeIfAbsent(sharedPool, _ -> new ConnectionPool(code))
         : sharedPool;
   }
 
   /** Connects to the process of this thread's task, or outside a task to the shared one. */
   static Connection openConnection(ProcessKind kind) throws IOException {
-    return isInUse()
+    return isInUse(kind)
         ? CURRENT.get().startProcess(kind).awaitConnection()
         : ServiceProcess.openConnection(kind);
   }
 
-  /** In the other kinds of process, a result can depend on the jars that were loaded before. */
   private synchronized ServiceProcess startProcess(ProcessKind kind) throws IOException {
-    if (isDestroyed || kind != ProcessKind.CURRENT) {
-      throw new IOException("the task has timed out, or needs the rules of an earlier release");
+    if (isDestroyed) {
+      throw new IOException("the task has timed out");
     }
     if (process == null) {
       process = new ServiceProcess(kind);

@@ -1,9 +1,12 @@
 package io.cordon.manager.serviceprocess;
 
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 
 import io.cordon.manager.containment.MeteredService;
 import io.cordon.manager.jdkhooks.FileHooks;
+import io.cordon.manager.jdkhooks.HostHooks;
 import java.io.IOException;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -11,8 +14,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 
 /**
- * Keeps the JDK from reading the host's files for a jar. Like {@link HostPatch}, it decides
- * results.
+ * Keeps the JDK from reading the host's files or network for a jar. Like {@link HostPatch}, it
+ * decides results.
  */
 final class FilePatch {
   private static final String SECURITY_RESOURCE = HostPatch.DATA_DIRECTORY + "security.properties";
@@ -35,6 +38,93 @@ final class FilePatch {
     replaceResourceName("findResource(AsStream)?[(]Ljava/lang/String;L", /* nameSlot= */ 2);
     replaceResourceName("findResources?[(]Ljava/lang/String;[)]", /* nameSlot= */ 1);
     replaceSecurityProperties();
+    hideJdkDirectory();
+    replaceCryptoPolicy();
+    hideInstallation();
+    refuseNetwork();
+  }
+
+  /** The JDK finds none of its optional files, such as {@code cacerts}, once the process runs. */
+  private void hideJdkDirectory() throws IOException {
+    editor.patchClass(
+        "jdk/internal/util/StaticProperty",
+        editor.insertAtStart(
+            "javaHome[(]",
+            code ->
+                JdkEditor.callHook(
+                        code.loadConstant("java.home"),
+                        System.class,
+                        "getProperty",
+                        "(Ljava/lang/String;)Ljava/lang/String;")
+                    .areturn()));
+    // These classes open their file before HostPatch replaces its content.
+    for (String name : HostPatch.ZONE_DATA_READERS) {
+      editor.patchClass(
+          name,
+          editor.insertAfterCall(
+              "",
+              "javaHome",
+              code -> callHook(code.pop(), "getJdkDirectory", "()Ljava/lang/String;")));
+    }
+  }
+
+  /** Sets the JDK's default policy, which is unlimited. */
+  private void replaceCryptoPolicy() throws IOException {
+    ClassDesc permissions = ClassDesc.of("javax.crypto.CryptoPermissions");
+    ClassDesc allPermission = ClassDesc.of("javax.crypto.CryptoAllPermission");
+    editor.patchClass(
+        "javax/crypto/JceSecurity",
+        editor.insertAtStart(
+            "setupJurisdictionPolicies",
+            code ->
+                code.new_(permissions)
+                    .dup()
+                    .invokespecial(permissions, INIT_NAME, MTD_void)
+                    .dup()
+                    .getstatic(allPermission, "INSTANCE", allPermission)
+                    .invokevirtual(
+                        permissions,
+                        "add",
+                        MethodTypeDesc.ofDescriptor("(Ljava/security/Permission;)V"))
+                    .putstatic(
+                        ClassDesc.of("javax.crypto.JceSecurity"), "defaultPolicy", permissions)
+                    .return_()));
+  }
+
+  /** Hides the paths of Cordon's jars, and the JDK's build in the versions of its modules. */
+  private void hideInstallation() throws IOException {
+    editor.patchClass(
+        "java/lang/Class",
+        editor.insertAtStart(
+            "getProtectionDomain[(][)]",
+            code ->
+                callHook(code.aload(0), "hideCodeSource", "(Ljava/lang/Class;)Ljava/lang/Class;")
+                    .astore(0)));
+    editor.patchClass(
+        "jdk/internal/module/Builder",
+        editor.insertAtStart(
+            "version[(]",
+            code ->
+                code.loadConstant(String.valueOf(MeteredService.JDK_FEATURE_RELEASE)).astore(1)));
+  }
+
+  /** Each IP socket is created in one of these methods, also for a URL that an XML parser opens. */
+  private void refuseNetwork() throws IOException {
+    editor.patchClass(
+        "sun/nio/ch/Net",
+        editor.insertAtStart(
+            "(serverS|s)ocket[(]",
+            code ->
+                JdkEditor.callHook(
+                    code.loadConstant("a socket"),
+                    HostHooks.class,
+                    "refuseCall",
+                    "(Ljava/lang/String;)V")));
+    editor.patchClass(
+        "java/net/InetAddress",
+        editor.insertAtStart(
+            "getAllByName0[(]",
+            code -> callHook(code.aload(0), "checkNameLookup", "(Ljava/lang/String;)V")));
   }
 
   /** The first local variable of {@code methodName} is the path, of {@code pathType}. */

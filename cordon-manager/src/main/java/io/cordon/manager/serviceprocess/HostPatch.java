@@ -28,6 +28,8 @@ import java.util.function.Consumer;
  */
 final class HostPatch {
   static final String DATA_DIRECTORY = "io/cordon/manager/jdkhooks/";
+  static final List<String> ZONE_DATA_READERS =
+      List.of("java/time/zone/TzdbZoneRulesProvider", "sun/util/calendar/ZoneInfoFile");
 
   private final JdkEditor editor;
 
@@ -236,8 +238,7 @@ final class HostPatch {
     }
     editor.addResource(DATA_DIRECTORY + "currency.data", "java/util/currency.data");
     editor.addResource(DATA_DIRECTORY + "tzdb.dat", DATA_DIRECTORY + "tzdb.dat");
-    for (String name :
-        List.of("java/time/zone/TzdbZoneRulesProvider", "sun/util/calendar/ZoneInfoFile")) {
+    for (String name : ZONE_DATA_READERS) {
       editor.patchClass(
           name,
           ClassTransform.transformingMethodBodies(

@@ -11,9 +11,11 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.module.ModuleFinder;
 import java.lang.module.ModuleReader;
 import java.lang.module.ResolvedModule;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -31,6 +34,7 @@ final class JdkEditor {
   static final String BASE_MODULE = "java.base";
 
   private final Map<String, Map<String, byte[]>> entriesByModule = new TreeMap<>();
+  private final ClassFile classFile = ClassFile.of();
   private int editCount;
 
   /** Fails if {@code transform} records no edit, because this JDK's code differs. */
@@ -48,6 +52,21 @@ final class JdkEditor {
       // The application class loader defines the JDK's tools.
       if (ModuleLayer.boot().findLoader(module.name()) != ClassLoader.getSystemClassLoader()) {
         patchCallers(module, methodNames, transform);
+      }
+    }
+  }
+
+  /** Applies {@code transform} to each class of {@code java.base} that has a selected method. */
+  void patchMatchingClasses(
+      Pattern classNames, Predicate<MethodModel> isSelected, ClassTransform transform)
+      throws IOException {
+    Module module = Object.class.getModule();
+    try (ModuleReader reader = ModuleFinder.ofSystem().find(BASE_MODULE).orElseThrow().open()) {
+      for (String name : reader.list().filter(classNames.asMatchPredicate()).toList()) {
+        if (name.endsWith(".class")
+            && classFile.parse(readEntry(module, name)).methods().stream().anyMatch(isSelected)) {
+          patchClass(BASE_MODULE, name.replaceFirst("[.]class$", ""), transform);
+        }
       }
     }
   }
@@ -75,7 +94,6 @@ final class JdkEditor {
     if (bytes == null) {
       bytes = readEntry(ModuleLayer.boot().findModule(module).orElseThrow(), name);
     }
-    ClassFile classFile = ClassFile.of();
     getEntries(module).put(name, classFile.transformClass(classFile.parse(bytes), transform));
   }
 

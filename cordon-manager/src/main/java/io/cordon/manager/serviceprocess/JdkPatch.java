@@ -58,6 +58,7 @@ final class JdkPatch {
     if (kind == ProcessKind.CURRENT) {
       new HostPatch(patch.editor).applyPatch();
       new FilePatch(patch.editor).applyPatch();
+      ArrayPatch.applyPatch(patch.editor);
     }
     patch.editor.writeJars(Path.of(arguments[0]));
   }

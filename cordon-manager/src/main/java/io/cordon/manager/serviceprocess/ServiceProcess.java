@@ -66,9 +66,16 @@ final class ServiceProcess {
         && current.wasHeapExhausted)) {
       return false;
     }
-    current.wasHeapExhausted = false;
-    current.process.destroyForcibly().onExit().join();
+    stopProcess(kind);
     return true;
+  }
+
+  /** The next connection starts another process. */
+  static synchronized void stopProcess(ProcessKind kind) {
+    if (PROCESSES_BY_KIND.get(kind) instanceof ServiceProcess current) {
+      current.wasHeapExhausted = false;
+      current.process.destroyForcibly().onExit().join();
+    }
   }
 
   Connection awaitConnection() throws IOException {

@@ -24,6 +24,7 @@ final class ServiceProcessMain {
       throw new IllegalStateException("this JVM ignores -XX:hashCode=2");
     }
     JdkHooks.setOversizeHandler(CallMeter::countOversizedBuffer);
+    JdkHooks.setArrayHandler(CallMeter::countOversizedArray);
 
     HostHooks.setHandlers(CallMeter::refuseJdkCall, CallMeter::recordCaughtFailure);
     FileHooks.setResourceCondition(CallMeter::refusesHostAccess);
