@@ -1,4 +1,4 @@
-# An overload on one shared core ends in timeouts instead of refusals (open)
+# An overload on one shared core ends in timeouts instead of refusals
 
 **Found by** a model that ran the fault scenarios for 0.4.0. Another model narrowed it down.
 
@@ -25,10 +25,45 @@ dfc5871a passed with fewer receipts than failing builds had. The last two rows a
 `OVERLOADED`. The client ends requests at once only when q members refuse. At 8d4f69fa that covered most requests only
 from about 13 s into the burst, and at dfc5871a from 2 s.
 
-**Left to try.** Four commits follow 468d2924 up to 249cc6ed: a2a31e99, af16717a, c61035ff and 249cc6ed itself. The
-suspects, by reading, are a2a31e99, which changed how clients spread and hedge requests, and af16717a, which added
-`CreditWindow.provenCredits`. Run each, and repeat the runs above on an idle machine.
+**Cause.** A model traced every twentieth request, and each proposer's queue. The requests waited in the *connection*: one
+host got 4,000 a second and read about 900. Its admission queue was empty and its credits were free, so it admitted
+requests whose client had already timed out. Even the immediate refusal of a hedge took 1 to 4 s, the client remembers a
+refusal for 2 s, and it ignored refusals of ended requests. So it never counted q refusing members. It also suspected
+each slow host in turn, and sent all objects' requests to the one that remained. The larger windows of af16717a probably
+moved the queue there; the two commits were not run apart.
 
-**Test.** The regression has none in `bin/check`. `SmallBatchAdmissionTest` now covers da4ccf87: both sides of its
-threshold, and a large batch after small ones. Its first test fails without that rule. A hostile proposer's
-one-request batches, which can lower the average, are not tested.
+**Fix.** A request carries the client's clock, and a busy host refuses requests that stand unread
+(`ConnectionBacklog`). The client counts that host as refusing for all objects, also if the request has ended. See
+[Unread requests](../../docs/overload.md#unread-requests).
+
+The table has single simulated runs: seven hosts that are 20 times slower, five objects and 1,000 requests/s, from 5 to
+15 s into the burst. Each row includes those above it.
+
+| change | receipts | their median, ms | timeouts |
+|---|---|---|---|
+| None | 498 | 3,511 | 8,887 |
+| Hosts refuse half of a connection's calls after 500 ms of backlog, and all that waited 2 s | 984 | 2,229 | 3,676 |
+| A failover skips refusing members; removed later, without a loss | 988 | 1,766 | 2,874 |
+| Such a refusal counts for all objects | 1,256 | 1,167 | 154 |
+| 250 ms and 1 s; any refusal prolongs the shedding | 1,319 | 1,146 | 0 |
+| Instead of that prolongation, new requests avoid such a host, and start the shedding | 1,225 | 1,115 | 25 |
+
+The last rule came from a real run, in which all refusals arrived after their requests' timeouts. Another real run
+refused requests at 50 a second, on a starved core. So a backlog must also hold 64 calls.
+
+**Real processes.** The machine was shared, and its hypervisor took 14 to 27% of the processor time. Seven managers on one
+core then needed 3 to 5 s for a request *before* the burst, so no build could pass. These are single runs of
+`overload-half-burst`.
+
+| build | refused as overloaded, of 100,018 | median to a failure, ms | receipts in the burst |
+|---|---|---|---|
+| 30376117, with tracing | 319 | 5,062 | 36 |
+| 4918e59a | 96,226 | 61 | 997 |
+
+**Still to do.** Both scenarios must run on an idle machine. Their conditions on receipts have not passed since the fix.
+
+**Test.** `OverloadTest.requestsThatArriveFasterThanHostsReadThemEndQuickly` has the scenario's conditions in the
+simulator. Without the fix, its median to a failure is 5,011 ms. `ConnectionBacklogTest` covers pauses and clocks.
+`SmallBatchAdmissionTest` covers da4ccf87.
+
+**Cost.** Up to 12 bytes for a request, and a table lookup. Clients of 0.4.0 send no clock, so their backlog is not detected.

@@ -15,6 +15,9 @@ public final class ConnectionBacklog {
   /** As in CoDel, a queue stands if it has not shrunk in this interval. */
   private static final long INTERVAL_MS = 250;
 
+  /** A shorter queue shows that the host is slow, and refusing its calls would save little. */
+  private static final int MIN_QUEUED_CALLS = 64;
+
   /** In a standing queue, every call with this delay is refused, and half of the others. */
   private static final long MAX_DELAY_MS = 1_000;
 
@@ -29,6 +32,8 @@ public final class ConnectionBacklog {
   private long delayMs;
   private long intervalStartMs;
   private long intervalStartDelayMs;
+  private long intervalStartSendTimeMs;
+  private int intervalCallCount;
   private boolean standing;
   private boolean refusedLastCall;
 
@@ -43,14 +48,18 @@ public final class ConnectionBacklog {
             : offsetMs;
     boolean wasLate = delayMs >= MIN_DELAY_MS;
     delayMs = (long) (offsetMs - minOffsetMs);
+    intervalCallCount++;
 
     if (!wasLate || delayMs < MIN_DELAY_MS) {
       standing = false;
-      startInterval(nowMs);
+      startInterval(sendTimeMs, nowMs);
     } else if (nowMs - intervalStartMs >= INTERVAL_MS) {
+      double sendIntervalMs = (double) (sendTimeMs - intervalStartSendTimeMs) / intervalCallCount;
       standing |=
-          delayMs >= intervalStartDelayMs || admission == Admission.ADMISSION_DURING_OVERLOAD;
-      startInterval(nowMs);
+          delayMs >= MIN_QUEUED_CALLS * sendIntervalMs
+              && (delayMs >= intervalStartDelayMs
+                  || admission == Admission.ADMISSION_DURING_OVERLOAD);
+      startInterval(sendTimeMs, nowMs);
     }
     refusedLastCall =
         standing
@@ -65,7 +74,9 @@ public final class ConnectionBacklog {
     return delayMs;
   }
 
-  private void startInterval(long nowMs) {
+  private void startInterval(long sendTimeMs, long nowMs) {
+    intervalStartSendTimeMs = sendTimeMs;
+    intervalCallCount = 0;
     intervalStartMs = nowMs;
     intervalStartDelayMs = delayMs;
   }

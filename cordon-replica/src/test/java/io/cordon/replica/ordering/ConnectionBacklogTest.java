@@ -51,6 +51,12 @@ class ConnectionBacklogTest {
   }
 
   @Test
+  void aSlowHostRefusesNoCallOfAShortQueue() {
+    assertThat(countRefusals(/* callCount= */ 100, /* sendGapMs= */ 50, /* readGapMs= */ 70))
+        .isZero();
+  }
+
+  @Test
   void anIdleHostRefusesNoCall() {
     hostBusy = false;
 
