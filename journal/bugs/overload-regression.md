@@ -1,4 +1,4 @@
-# An overload on one shared core ends in timeouts instead of refusals
+# An overload on one shared core ends in timeouts instead of refusals (partly open)
 
 **Found by** a model that ran the fault scenarios for 0.4.0. Another model narrowed it down.
 
@@ -59,8 +59,17 @@ core then needed 3 to 5 s for a request *before* the burst, so no build could pa
 |---|---|---|---|
 | 30376117, with tracing | 319 | 5,062 | 36 |
 | 4918e59a | 96,226 | 61 | 997 |
+| a46577a3, with **two** cores for the managers, so not the scenario | 76,548 | 30 | 19,757 |
 
-**Still to do.** Both scenarios must run on an idle machine. Their conditions on receipts have not passed since the fix.
+**Still open.** The conditions on receipts failed in all of these runs, and `overload` has not run since the fix. In the
+last run, the median to a receipt was 3,443 ms against a limit of 2,500, and two seconds had no receipt; no request failed
+from 3 s after the burst. The simulator's test meets these conditions, so there is no expected failure. Left to try:
+
+- Run both scenarios on an idle machine.
+- A backlog's refusals do not mark the `AdmissionQueue` as overloaded, so it can keep the large window of a busy host.
+  Use the overload's window for calls with `ADMISSION_DURING_OVERLOAD`.
+- In the traces, saturated hosts began the burst with the window of an idle one, about 500 credits for each object,
+  because their batches had been small. Removing that exemption failed alone, but was not tried with this fix.
 
 **Test.** `OverloadTest.requestsThatArriveFasterThanHostsReadThemEndQuickly` has the scenario's conditions in the
 simulator. Without the fix, its median to a failure is 5,011 ms. `ConnectionBacklogTest` covers pauses and clocks.
