@@ -259,6 +259,23 @@ class ProbeTest {
   }
 
   @Test
+  void aRestartedMemberWhoseFirstUpdateIsOldDoesNotVoteOnDemand() {
+    withholdBatchesFromLastTwoMembers();
+    harness.getHost(6).restart();
+    harness.getHost(6).pause();
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(2_500);
+    harness.getHost(6).resume();
+    harness.log.filter = (host, payload) -> host != 4 || payload.getVotesCount() == 0;
+
+    sendLoad(5_000);
+
+    assertThat(harness.getStatus(6).getExecutedHeight()).isZero();
+    assertThat(harness.countVotes(5)).as("votes of the member that did not restart").isPositive();
+    assertThat(harness.countVotes(6)).isZero();
+  }
+
+  @Test
   void aMemberThatDiscardsTheBatchesOfWitnessesGetsComplaints() {
     harness
         .cluster

@@ -105,6 +105,8 @@ public final class ExecutionPipeline {
   /** The ordered height when the chain last became complete, or -1 while it is not. */
   private long catchUpHeight = -1;
 
+  private long catchUpFeedOffsetMs;
+
   private @Nullable ExecutionTask task;
   private int blockedTicks;
   private long retryAtMs = Long.MIN_VALUE;
@@ -161,8 +163,9 @@ public final class ExecutionPipeline {
   public void advanceExecution() {
     if (!order.isComplete()) {
       catchUpHeight = -1;
-    } else if (catchUpHeight < 0) {
+    } else if (catchUpHeight < 0 || isCatchUpHeightStale()) {
       catchUpHeight = order.getOrderedHeight();
+      catchUpFeedOffsetMs = getFeedOffsetMs();
     }
     if (state == null || stopped || order.isReplayRequired()) {
       return;
@@ -311,7 +314,19 @@ public final class ExecutionPipeline {
 
   /** Returns whether all that was ordered when the chain last became complete is executed. */
   public boolean hasReachedCatchUpHeight() {
-    return state != null && !stopped && catchUpHeight >= 0 && executedHeight >= catchUpHeight;
+    return state != null
+        && !stopped
+        && catchUpHeight >= 0
+        && executedHeight >= (isCatchUpHeightStale() ? order.getOrderedHeight() : catchUpHeight);
+  }
+
+  /** Active time outruns this host's clock only if the feed was delivering old commits. */
+  private boolean isCatchUpHeightStale() {
+    return getFeedOffsetMs() - catchUpFeedOffsetMs > MAX_LAG_MS;
+  }
+
+  private long getFeedOffsetMs() {
+    return context.clusterState.getActiveTimeMs() - context.getNowMs();
   }
 
   /** Returns whether the copy is catching up, and has a stored height that it can execute. */
