@@ -8,7 +8,9 @@
 
 **Rejected.** The inode and the birth time survive a move there and back. Asking the cluster fails when it matters: it is down.
 
-**What remains.** An operator who copies the key into the directory, where the manual says to move it, keeps an untouched key with a valid marker.
+**A copied key.** Another model found by reading that an operator who copies the key into the directory, where the manual says to move it, keeps an untouched key with a valid marker. The marker now has the key's access time too. If that has changed, `init-host` refuses and asks, because a backup reads the key as well. `InitHostTest.aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart` failed without that. The manager cannot delete the marker instead: it does not know the path, and earlier releases refuse a key file with a further field.
+
+**What remains.** A copy that does not update the access time, as on a file system with `noatime`.
 
 **Test.** `InitHostTest.aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart` failed without the fix. The finder's script passes.
 

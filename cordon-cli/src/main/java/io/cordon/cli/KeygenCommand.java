@@ -51,7 +51,7 @@ final class KeygenCommand implements Callable<Integer> {
     ByteString privateKey = Ed25519.generatePrivateKey();
     new KeyFile(privateKey).writeKey(keyFile);
     ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    new UnusedKeyMarker(keyFile, publicKey).createMarker();
+    new UnusedKeyMarker(keyFile).createMarker();
     return publicKey;
   }
 }

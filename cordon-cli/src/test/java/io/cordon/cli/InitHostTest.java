@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cordon.client.VerifiedState;
 import io.cordon.fixtures.ScriptedAuthority;
@@ -67,6 +68,30 @@ class InitHostTest {
 
     assertThat(HostDirectory.readDirectory(host).getConfig().port()).isEqualTo(4_321);
     assertThat(host.resolve(EpochFile.FILE_NAME)).exists();
+  }
+
+  @Test
+  void aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart() throws IOException {
+    Path genesis = initializeCluster();
+    Path key = directory.resolve("host.key");
+    Object accessTime = Files.getAttribute(key, "lastAccessTime");
+    Files.write(directory.resolve("cluster/hosts/h/host.key"), Files.readAllBytes(key));
+    assumeFalse(accessTime.equals(Files.getAttribute(key, "lastAccessTime")), "mounted noatime");
+
+    String command = "init-host --genesis %s --key %s --output %s/rebuilt";
+    assertThat(runCommand(command, genesis, key, directory).assertExitCode(2).error())
+        .contains("has been read");
+    Files.delete(directory.resolve("host.key.unused"));
+    assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
+  }
+
+  @Test
+  void aFailedCallKeepsTheFirstStart() throws IOException {
+    Path genesis = initializeCluster();
+    runCommand("init-host --genesis %1$s/missing --key %1$s/host.key --output %1$s/new", directory)
+        .assertExitCode(2);
+
+    assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
   }
 
   private Path initializeCluster() throws IOException {

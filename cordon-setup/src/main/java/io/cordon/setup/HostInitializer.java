@@ -33,9 +33,16 @@ public record HostInitializer(Path genesisFile) {
   /** Consumes the key's {@link UnusedKeyMarker}, for which {@code firstStart} substitutes. */
   public NewHost initializeHost(Path keyFile, boolean firstStart, Path outputDirectory)
       throws IOException {
+    UnusedKeyMarker marker = new UnusedKeyMarker(keyFile);
+    if (!firstStart) {
+      marker.checkKeyUnread();
+    }
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
-    UnusedKeyMarker marker = new UnusedKeyMarker(keyFile, publicKey);
+    if (!firstStart && marker.isPresent()) {
+      // This call can still fail, and its own read must not count.
+      marker.createMarker();
+    }
     boolean keyUnused = firstStart || marker.isPresent();
     EpochChain chain = loadChain(publicKey, keyUnused);
     Roster roster = chain.getRoster();

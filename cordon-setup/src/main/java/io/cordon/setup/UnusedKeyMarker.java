@@ -1,30 +1,48 @@
 package io.cordon.setup;
 
-import com.google.protobuf.ByteString;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.FileChecks;
+import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 
 /**
  * A file beside a new key, which says that no host directory has been written for it. It is not
  * part of the key file, so that a saved copy of the key does not bring it back. It names the key
- * file's inode and change time, so it is void once that file has been moved, copied or restored.
+ * file's inode and change time, so it is void once that file has been moved or restored. Its second
+ * line is the access time, which shows that the file may have been copied.
  */
-public record UnusedKeyMarker(Path keyFile, ByteString publicKey) {
+public record UnusedKeyMarker(Path keyFile) {
   public Path getPath() {
     return keyFile.resolveSibling(keyFile.getFileName() + ".unused");
   }
 
   public void createMarker() throws IOException {
-    DurableFiles.syncWithParent(Files.writeString(getPath(), formatContent()));
+    DurableFiles.syncWithParent(
+        Files.writeString(getPath(), formatContent() + "\n" + formatAccessTime()));
   }
 
   boolean isPresent() throws IOException {
-    return FileChecks.isPresent(getPath())
-        && Files.readString(getPath()).strip().equals(formatContent());
+    return FileChecks.isPresent(getPath()) && readLine(0).equals(formatContent());
+  }
+
+  /** Call this before reading the key. It throws if a copy of the key may have run a manager. */
+  void checkKeyUnread() throws IOException {
+    if (isPresent() && !readLine(1).equals(formatAccessTime())) {
+      throw new InvalidFileException(
+          keyFile,
+          "has been read since keygen, so a copy of it may have run a manager. If none has, pass --first-start; otherwise delete "
+              + getPath());
+    }
+  }
+
+  private String readLine(int index) throws IOException {
+    return Files.readString(getPath()).lines().skip(index).findFirst().orElse("").strip();
+  }
+
+  private String formatAccessTime() throws IOException {
+    return Files.getAttribute(keyFile, "lastAccessTime").toString();
   }
 
   void deleteMarker() throws IOException {
@@ -33,10 +51,8 @@ public record UnusedKeyMarker(Path keyFile, ByteString publicKey) {
   }
 
   private String formatContent() throws IOException {
-    return "%s %s %s"
+    return "%s %s"
         .formatted(
-            Base64.getEncoder().encodeToString(publicKey.toByteArray()),
-            Files.getAttribute(keyFile, "unix:ino"),
-            Files.getAttribute(keyFile, "unix:ctime"));
+            Files.getAttribute(keyFile, "unix:ino"), Files.getAttribute(keyFile, "unix:ctime"));
   }
 }
