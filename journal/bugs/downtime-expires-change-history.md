@@ -14,4 +14,6 @@
 
 **Tests.** `DowntimeRetentionTest.aConsumerReadsTheChangesFromBeforeTheDowntimeAfterTheTimeIsConfirmed` was an expected failure. `DowntimesTest` checks the boundaries and the full list. It did not run on real processes.
 
+**Unconfirmed log time.** Another model found by reading that the log keeps running until operators confirm the time, and that this period counted. It is now an open downtime, which is closed at the confirmation and dropped if it is short. `TimeConfirmationTest.unconfirmedLogTimeDoesNotAgeTheChangeHistory` failed without that.
+
 **Cost.** Up to about 300 bytes of global state. Shorter downtimes, and those before the activation of version 5, still count.

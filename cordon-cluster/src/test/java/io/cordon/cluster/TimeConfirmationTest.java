@@ -2,6 +2,8 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Downtimes;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,34 @@ class TimeConfirmationTest {
     driver.runFor(30_000);
 
     assertThat(driver.clusterState.getGlobalState().getTimeUnconfirmed()).isTrue();
+  }
+
+  @Test
+  void unconfirmedLogTimeDoesNotAgeTheChangeHistory() {
+    long startMs = driver.clusterState.getLogTimeMs();
+    List<Integer> domains = driver.clusterState.getRoster().getActiveDomains();
+    domains.forEach(domain -> driver.getPayload(domain).addClockAheadReports(true));
+    driver.applyCommit();
+    for (int step = 0; step < 30; step++) {
+      driver.logTimeMs += Duration.ofMinutes(step == 10 ? 60 : 2).toMillis();
+      driver.applyCommit();
+    }
+    assertThat(getExpiryTimeMs()).isBetween(startMs - 60_000, startMs);
+
+    domains.forEach(domain -> driver.getPayload(domain).addClockAheadReports(false));
+    driver.runFor(1_000);
+    assertThat(getExpiryTimeMs()).isBetween(startMs - 60_000, startMs);
+    driver.logTimeMs += 120_000;
+    driver.applyCommit();
+    assertThat(getExpiryTimeMs()).isGreaterThan(driver.clusterState.getLogTimeMs() - 61_000);
+  }
+
+  /** The retention is one minute. */
+  private long getExpiryTimeMs() {
+    return Downtimes.subtractUptime(
+        driver.clusterState.getLogTimeMs(),
+        60_000,
+        driver.clusterState.getGlobalState().getDowntimesList());
   }
 
   private void assertThreeCorrectReportsCount() {

@@ -45,9 +45,14 @@ public final class Suspicion {
     for (DomainBlock block : blocks) {
       progress.setHighestRound(Math.max(progress.getHighestRound(), block.round()));
     }
-    if (gapMs >= Downtimes.MIN_DURATION_MS && state.isEnabled(ProtocolFeature.LISTED_DOWNTIMES)) {
-      List<Downtime> downtimes =
-          Downtimes.appendDowntime(progress.getDowntimesList(), logTimeMs - gapMs, logTimeMs);
+    List<Downtime> downtimes =
+        Downtimes.advanceTime(
+            progress.getDowntimesList(),
+            logTimeMs - gapMs,
+            logTimeMs,
+            progress.getTimeUnconfirmed());
+    if (state.isEnabled(ProtocolFeature.LISTED_DOWNTIMES)
+        && !downtimes.equals(progress.getDowntimesList())) {
       progress.clearDowntimes().addAllDowntimes(downtimes);
       state.changes.markGlobalStateChanged();
     }
