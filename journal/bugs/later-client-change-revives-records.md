@@ -12,4 +12,8 @@
 
 **Tests.** `ArchiveConfigurationIT.aLaterRevocationRevivesNoPurgedRecord` was the expected failure. `aRestoreBetweenTwoChangesThatNoArchiveSawHasTheFirst` and `RetentionChangeTest.aDroppedServiceChangeIsReportedAndNotSkipped` are new.
 
+**Changes under 0.4.0.** A model found by reading that the list lacked a change of the retention before the upgrade, so that a change of clients afterwards hid it. The activation of version 5 now lists the service, with the time of the last change. `RetentionChangeTest.aServiceChangeOfVersion4IsListedAfterALaterChangeOfClients` failed without that. It tests the cluster state that the restore reads, and no restore.
+
+**Still open.** If the clients changed under 0.4.0 too, no state has the time of the retention's change: `aServiceChangeOfVersion4IsListedAfterAChangeOfClientsUnderThatVersion`. Refusing such a `--until` was rejected, because no restore to that time would remain.
+
 **Cost.** About 80 bytes of cluster state for each `set_service`.

@@ -76,7 +76,8 @@ public final class SnapshotReader {
 
   /**
    * Returns the last change of the service or the horizon after {@code afterMs} and up to {@code
-   * untilMs}. Changes before protocol version 5 are not listed.
+   * untilMs}. Of the changes before protocol version 5, only their result is listed, with the time
+   * of the last change of the service or the clients.
    *
    * @throws IllegalArgumentException if that may be a change that the state has dropped
    */

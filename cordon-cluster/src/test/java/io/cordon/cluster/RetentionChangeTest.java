@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.operator.ConfigReplay;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.ServiceChange;
 import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.VersionAnnouncement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +68,62 @@ class RetentionChangeTest {
     assertThatThrownBy(() -> reader.findLastServiceChange(startMs, startMs + 1))
         .hasMessageContaining("changed too often");
     assertThat(reader.listsServiceAt(startMs + 1)).isFalse();
+  }
+
+  @Test
+  void aServiceChangeOfVersion4IsListedAfterALaterChangeOfClients() {
+    checkServiceChangeOfVersion4(
+        () -> {
+          activateVersion();
+          revokeClient();
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason =
+          "A state of protocol version 4 has one time for the last change of service or clients",
+      messagePattern = "(?s).*service at --until.*")
+  void aServiceChangeOfVersion4IsListedAfterAChangeOfClientsUnderThatVersion() {
+    checkServiceChangeOfVersion4(
+        () -> {
+          revokeClient();
+          activateVersion();
+        });
+  }
+
+  private void checkServiceChangeOfVersion4(Runnable laterChanges) {
+    driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(4));
+    long backupTimeMs = driver.clusterState.getLogTimeMs();
+    assertThat(new ChangeDriver(driver).applyChange(createChange(100))).isEmpty();
+    long untilMs = driver.clusterState.getLogTimeMs();
+    laterChanges.run();
+
+    SnapshotReader reader = new SnapshotReader(driver.machine.createSnapshot().state());
+    assertThat(reader.findLastServiceChange(backupTimeMs, untilMs).map(ServiceChange::getService))
+        .as("service at --until")
+        .contains(getConfig().getService());
+  }
+
+  private void activateVersion() {
+    VersionAnnouncement announcement =
+        VersionAnnouncement.newBuilder().setProtocolVersion(Limits.MAX_PROTOCOL_VERSION).build();
+    for (int domain : driver.clusterState.getRoster().getActiveDomains()) {
+      driver
+          .getPayload(domain)
+          .mergeFrom(Messages.parseTrusted(Payload.parser(), announcement.toByteString()));
+    }
+    driver.runFor(2_000);
+    assertThat(driver.clusterState.getGlobalState().getProtocolVersion())
+        .isEqualTo(Limits.MAX_PROTOCOL_VERSION);
+  }
+
+  private void revokeClient() {
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    change
+        .addActionsBuilder()
+        .setPutClient(driver.cluster.getGenesis().getClients(0).toBuilder().setRevoked(true));
+    assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
   }
 
   private ExecutionConfig getConfig() {

@@ -8,6 +8,7 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.ServiceHistory;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.upgrade.ReleasedSchemas;
 import io.cordon.protocol.ChangeLedgers;

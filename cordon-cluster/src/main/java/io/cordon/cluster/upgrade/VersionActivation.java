@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.ServiceHistory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
@@ -68,6 +69,7 @@ public final class VersionActivation {
     int previousVersion = state.operators.getProtocolVersion();
     state.operators.setProtocolVersion(version);
     ConfirmedHolders.recordActivation(state, previousVersion);
+    ServiceHistory.recordActivation(state, previousVersion);
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
     state.changes.markGlobalStateChanged();
