@@ -22,7 +22,9 @@ The script of the [reserve's own bug](page-garbage-fills-disk.md) still passes.
 
 **One expired entry sufficed.** A model then filled real disks with requests that each stored permanent values and a lock of one second: every admitted request left the reason for the next. The expired entries must now be in 1 MiB of pages, like the stored results.
 The estimate reads no page. A subtree that is not loaded counts whole, until an admitted request loads it. The second case of `aHostWhoseReserveIsTakenByCurrentEntriesStopsAdmittingRequests` failed without that.
-A backoff after intervals that free nothing was rejected on paper: the tester's disks had space for only about two further rounds. A service whose every request leaves hundreds of expiring entries beside permanent ones can still renew the exemption.
+A backoff after intervals that free nothing was rejected on paper: the tester's disks had space for only about two further rounds.
+
+**Many expiring entries renewed the exemption,** as a model found by reading. One request cannot do that, because each write costs a page of its 512 KiB. But all short hosts admit one at the same time: with seven, the state grew by about 110 KB every 5.5 s. The expired pages must now also exceed the state's growth since the shortage began, so that a purge could undo it. `DiskReserveTest` failed without that. A restart, or a moment with enough space, starts the count again.
 
 **Cost.** A field of `Batch`, which earlier releases discarded before they hashed a batch, so their heights replay as they ran. Hosts with space do not set it.
 A hostile proposer can make a batch purge 2 MiB, which counts as its execution units. Without any requests, nothing is purged.

@@ -24,6 +24,12 @@ final class CounterService implements Service {
   /** This payload also writes one small entry that expires after a second. */
   static final String LOCK_PAYLOAD = "lock";
 
+  /** Such a payload writes 100 entries that it names. */
+  static final String RECORDS_PREFIX = "records ";
+
+  /** The entries of such a payload expire after a second, except for one large value. */
+  static final String EXPIRING_RECORDS_PREFIX = RECORDS_PREFIX + "expiring ";
+
   static final long FILL_LIFETIME_MS = 60_000;
 
   static final long FILL_BYTES = 192_000;
@@ -61,6 +67,16 @@ final class CounterService implements Service {
     String text = new String(payload, UTF_8);
     if (text.equals(LOCK_PAYLOAD)) {
       context.put(payload, next, context.getLogTimeMs() + 1_000);
+    }
+    for (int index = 0; text.startsWith(RECORDS_PREFIX) && index < 100; index++) {
+      byte[] key = (text + " " + index).getBytes(UTF_8);
+      if (!text.startsWith(EXPIRING_RECORDS_PREFIX)) {
+        context.put(key, Arrays.copyOf(next, 500));
+      } else if (index == 0) {
+        context.put(key, Arrays.copyOf(next, FILL_VALUE_BYTES));
+      } else {
+        context.put(key, next, context.getLogTimeMs() + 1_000);
+      }
     }
     if (text.startsWith(FILL_PREFIX)) {
       for (int index = 0; index < FILL_BYTES / FILL_VALUE_BYTES; index++) {

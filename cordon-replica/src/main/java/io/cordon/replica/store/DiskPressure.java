@@ -29,6 +29,10 @@ public final class DiskPressure {
   private final Environment environment;
   private final DiskBudget budget;
   private final Map<Integer, AdmissionInterval> intervalsByObject = new HashMap<>();
+
+  /** The smallest size of each state during the present shortage. */
+  private final Map<Integer, Long> minStateBytesByObject = new HashMap<>();
+
   private long versionRefusalEndMs = Long.MIN_VALUE;
   private long refusalEndMs = Long.MIN_VALUE;
 
@@ -62,21 +66,26 @@ public final class DiskPressure {
       return "the disk is short of space: %d bytes are free, and its reserve is %d"
           .formatted(budget.getFreeBytes(), budget.getReserveBytes());
     }
-    return isRefusingVersions()
-        ? "the disk is short of space: the changed pages do not fit beside its reserve"
-        : "";
+    if (isRefusingVersions()) {
+      return "the disk is short of space: the changed pages do not fit beside its reserve";
+    }
+    minStateBytesByObject.clear();
+    return "";
   }
 
   /**
    * Returns whether a host that is short admits a request for {@code object} anyway, because only
    * requests cause checkpoints and purge. It admits one in each interval, and further ones while
-   * they shrink the state.
+   * they shrink the state. A purge must be able to undo the state's growth during the shortage, or
+   * each request could leave the reason for the next.
    *
    * @param isIdle whether the copy has answered all requests that it has admitted
    */
   public boolean admitsRequest(
       int object, StateVersions versions, ObjectState state, long logTimeMs, boolean isIdle) {
-    boolean hasExpiredData = versions.hasExpiredData(state, logTimeMs);
+    long minStateBytes = minStateBytesByObject.merge(object, state.getByteCount(), Math::min);
+    boolean hasExpiredData =
+        versions.hasExpiredData(state, logTimeMs, state.getByteCount() - minStateBytes);
     if (!(findInterval(object) instanceof AdmissionInterval interval)) {
       return hasExpiredData || versions.hasReclaimableVersion();
     }

@@ -112,12 +112,13 @@ public final class StateVersions {
   }
 
   /**
-   * Returns whether a batch can purge more of {@code state} than a few requests leave to expire.
+   * Returns whether a batch can purge more of {@code state} than a few requests leave to expire,
+   * and {@code extraBytes}.
    */
-  boolean hasExpiredData(ObjectState state, long logTimeMs) {
-    return state.hasPurgeableEntries(logTimeMs - retentionMs, MIN_RECLAIMABLE_BYTES)
-        || (state.getStoredResultBytes() >= MIN_RECLAIMABLE_BYTES
-            && state.hasPurgeableResult(logTimeMs));
+  boolean hasExpiredData(ObjectState state, long logTimeMs, long extraBytes) {
+    long minBytes = MIN_RECLAIMABLE_BYTES + extraBytes;
+    return state.hasPurgeableEntries(logTimeMs - retentionMs, minBytes)
+        || (state.getStoredResultBytes() >= minBytes && state.hasPurgeableResult(logTimeMs));
   }
 
   /** Returns for how long every write of a version has failed, or 0. */
