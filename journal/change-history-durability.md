@@ -19,7 +19,7 @@ The copy that replaces a lost one can be on any host, so a host asks the holders
 
 The first design read every block before a host was ready. The reference host has about 24 GB of them, so a start reads 4 MiB of each chain and the index, and an audit reads the rest.
 
-A walk ends at a gap. Older blocks stay on the hosts that have them, but are not copied, and no consumer can cross the gap.
+A walk [skips a gap](bugs/gap-stops-history-copy.md).
 
 ## I/O errors
 

@@ -11,3 +11,4 @@
 **Cost.** The missing interval also shrinks as blocks expire, so a correct holder that is stuck can be awaited for up to a day.
 
 **Still open.** After a day, a wait ignores the holders of f domains that are still copying. Their reports equal those of hostile holders, which could otherwise block every drain and removal.
+ `correctHoldersThatNeedMoreThanADayAreAwaited` and `hostileHoldersThatFeignProgressAreIgnoredWithinAnHour` are the expected failures. They have the same reports, so no rule on reports passes both. A proof of progress would not help: a hostile holder can really copy slowly.

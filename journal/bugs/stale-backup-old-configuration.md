@@ -8,4 +8,6 @@
 
 **Test.** `BackupDownloaderTest.anUncertifiedStateIsSavedWithTheNewestClusterStateOfItsHosts`.
 
+**Still open.** `BackupWithoutValidatorTest.theHostHasAnOperatorChangeOnceThatIsCertified` reproduces that interval, as an expected failure. No host can have a certified state as early as the standbys do. Left to try: `change submit` waits until the hosts report that they have stored it.
+
 **Cost.** One cluster state from each such host.

@@ -5,6 +5,7 @@ import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_C
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.Roster;
@@ -106,6 +107,37 @@ class ChangeHistoryCheckTest {
             new ChangeHistoryCheck(object -> object != 0)
                 .listBlockers(roster, statuses, host -> host == getHost(0)))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Their reports equal those of hostile holders that feign progress",
+      messagePattern = "(?s).*awaited slow holders.*")
+  void correctHoldersThatNeedMoreThanADayAreAwaited() {
+    reportProgressUntil(Duration.ofHours(25));
+
+    assertThat(listAwaitedHosts(Duration.ofHours(25))).as("awaited slow holders").hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Their reports equal those of slow correct holders",
+      messagePattern = "(?s).*awaited hostile holders.*")
+  void hostileHoldersThatFeignProgressAreIgnoredWithinAnHour() {
+    reportProgressUntil(Duration.ofHours(1));
+
+    assertThat(listAwaitedHosts(Duration.ofHours(1))).as("awaited hostile holders").isEmpty();
+  }
+
+  /** Two domains are complete, and two report that they copy 1.5 s of blocks a second. */
+  private void reportProgressUntil(Duration endTime) {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+    setState(CHANGE_HISTORY_STATE_COPYING, 2, 3);
+    for (Duration time = Duration.ZERO; time.compareTo(endTime) < 0; time = time.plusSeconds(30)) {
+      long missingMs = MISSING_MS - time.toMillis() * 3 / 2;
+      copiesByHost.replaceAll((_, copy) -> copy.toBuilder().setMissingChangeMs(missingMs).build());
+      listAwaitedHosts(time);
+    }
   }
 
   private void setState(ChangeHistoryState state, int... domains) {

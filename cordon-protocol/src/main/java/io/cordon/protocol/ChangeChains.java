@@ -120,7 +120,8 @@ public final class ChangeChains {
     return path.getSequence() <= path.getAfterSequence();
   }
 
-  private static long getDistance(int level) {
+  /** Returns how many blocks a link of {@code level} spans. */
+  public static long getDistance(int level) {
     return Math.powExact((long) SKIP_FACTOR, level);
   }
 }

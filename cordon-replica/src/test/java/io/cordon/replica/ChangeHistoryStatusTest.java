@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** When a copy reports that its change history is complete. */
@@ -76,6 +81,57 @@ class ChangeHistoryStatusTest {
 
     host.setDiskCapacityBytes(3 * SMALL_DISK_BYTES);
     harness.waitUntil(this::isHistoryComplete, 30_000);
+  }
+
+  @Test
+  void aNewCopyFetchesTheBlocksBeforeAGap() {
+    harness.group.recordsChanges = true;
+    harness.getHost(HOST).crash();
+    harness.removeMember(HOST);
+    for (int index = 0; index < 140; index++) {
+      harness.incrementCounter(0);
+    }
+    harness.runLoad(0, 3_000);
+    Set<Long> sequences = new TreeSet<>();
+    harness.cluster.getNetwork().addFilter(createGapFilter(100, sequences));
+    harness.getHost(HOST).eraseDisk();
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.cluster.runForMs(15_000);
+
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
+    assertThat(sequences).containsAll(LongStream.rangeClosed(1, 64).boxed().toList());
+  }
+
+  /** No source has block {@code gapSequence}. The delivered ones are added to {@code sequences}. */
+  private SimulatedNetwork.Filter createGapFilter(long gapSequence, Set<Long> sequences) {
+    return (from, to, channel, frame) -> {
+      if (to != HOST || channel != Channel.TRANSFER) {
+        return true;
+      }
+      TransferMessage.Builder message =
+          Messages.parseTrusted(TransferMessage.parser(), frame).toBuilder();
+      for (ChangeReply.Builder reply : message.getChangeRepliesBuilderList()) {
+        var blocks = reply.getBlocks().getBlocksList();
+        for (int index = 0; index < blocks.size(); index++) {
+          long sequence =
+              Messages.parseTrusted(ChangeBlock.parser(), blocks.get(index)).getSequence();
+          if (sequence == gapSequence) {
+            reply
+                .setLacksBlock(index == 0)
+                .getBlocksBuilder()
+                .clearBlocks()
+                .addAllBlocks(blocks.subList(0, index));
+            harness.sendMessage(from, to, channel, message.build());
+            return false;
+          }
+          sequences.add(sequence);
+        }
+      }
+      return true;
+    };
   }
 
   private void delayDownloadUntilRetiredCopyCatchesUp() {

@@ -1,9 +1,13 @@
 package io.cordon.replica.changes;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.replica.execution.ExecutionPipeline;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,15 @@ final class ChainWalk {
   /** The last block that no host has supplied, or null. */
   @Nullable Position gap;
 
+  /** Non-null while the pass continues before this block, which no host has supplied. */
+  @Nullable Position skippedGap;
+
+  /** The pass has found every block between this one and the position. */
+  Position segmentStart = new Position(0, ByteString.EMPTY, 0);
+
+  /** By sequence, the blocks that the head, and the blocks on the paths to gaps, name. */
+  final TreeMap<Long, Position> linkTargets = new TreeMap<>();
+
   /** Whether a pass has ended, and the host has lacked no block but the gap since. */
   boolean checked;
 
@@ -42,6 +55,32 @@ final class ChainWalk {
     this.object = object;
     this.execution = execution;
     this.startTimeMs = startTimeMs;
+  }
+
+  /** Returns the position of the last block of {@code head}. */
+  Position startPass(ChangeHead head) {
+    linkTargets.clear();
+    for (int level = 0; level < head.getDigestsCount(); level++) {
+      long sequence = head.getSequence() - head.getSequence() % ChangeChains.getDistance(level);
+      linkTargets.put(
+          sequence, new Position(sequence, head.getDigests(level), head.getLogTimesMs(level)));
+    }
+    segmentStart = new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0));
+    return segmentStart;
+  }
+
+  void addLinkTargets(ChangeBlock block) {
+    for (int level = 1; level < block.getPreviousDigestsCount(); level++) {
+      Position target = getLinkTarget(block, level);
+      linkTargets.put(target.sequence, target);
+    }
+  }
+
+  static Position getLinkTarget(ChangeBlock block, int level) {
+    return new Position(
+        block.getSequence() - ChangeChains.getDistance(level),
+        block.getPreviousDigests(level),
+        block.getLogTimeMs() - block.getPreviousAgesMs(level));
   }
 
   ChangePath createPath(Position first, long afterSequence, long afterTimeMs) {

@@ -6,6 +6,7 @@ import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.changes.ChainWalk.Position;
 import io.cordon.replica.execution.ExecutionPipeline;
@@ -49,6 +50,9 @@ final class ChangeBackfill {
 
   /** A start cannot wait for a read of the whole history, so only an audit exceeds this. */
   private static final int MAX_EXACT_READS = 16;
+
+  /** No client or domain has this source of {@link ChangeStore#readPath}. */
+  private static final long LOCAL_SOURCE = Long.MIN_VALUE;
 
   private static final double MAX_SATURATION = 0.5;
 
@@ -205,7 +209,7 @@ final class ChangeBackfill {
         () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
         head -> {
           finishRead(walk);
-          moveTo(walk, new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0)));
+          moveTo(walk, walk.startPass(head));
         },
         _ -> {
           finishRead(walk);
@@ -293,15 +297,16 @@ final class ChangeBackfill {
   private void endRound(ChainWalk walk, BlockSearch search) {
     long nowMs = context.getNowMs();
     search.endRound();
-    if (!walk.checked && search.isUnavailable(context.clusterState, nowMs)) {
+    if (!walk.checked
+        && walk.position instanceof Position gap
+        && search.isUnavailable(context.clusterState, nowMs)) {
       LOG.warn(
           "No running host has block {} of the change history of object {}",
           search.path.getSequence(),
           walk.object);
-      walk.checked = true;
-      walk.gap = walk.position;
-    }
-    if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
+      walk.search = null;
+      skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
+    } else if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
       endPass(walk);
     } else if (walk.checked && nowMs - search.startTimeMs >= MAX_GAP_SEARCH_MS) {
       // An audit of the later blocks leads to the gap again.
@@ -312,13 +317,35 @@ final class ChangeBackfill {
     }
   }
 
+  /**
+   * Continues at the nearest block before {@code gap} that a link names, because a consumer can
+   * reach that one too. Those links are in the local blocks of {@code path}.
+   */
+  private void skipGap(ChainWalk walk, Position gap, ChangePath path) {
+    walk.reading = true;
+    openReadCount++;
+    store.readPath(
+        LOCAL_SOURCE,
+        path,
+        reply -> {
+          finishRead(walk);
+          List<ChangeBlock> blocks =
+              reply.map(found -> ChangeChains.verifyBlocks(path, found)).orElse(List.of());
+          blocks.forEach(walk::addLinkTargets);
+          if (!blocks.isEmpty()) {
+            skipGap(walk, gap, ChangeChains.continuePath(path, blocks.getLast()));
+          } else if (gap.equals(walk.position)) {
+            walk.skippedGap = walk.skippedGap == null ? gap : walk.skippedGap;
+            Map.Entry<Long, Position> target = walk.linkTargets.lowerEntry(gap.sequence());
+            walk.segmentStart =
+                target == null ? new Position(0, gap.digest(), 0) : target.getValue();
+            moveTo(walk, walk.segmentStart);
+          }
+        });
+  }
+
   private void continueBefore(ChainWalk walk, ChangeBlock block) {
-    moveTo(
-        walk,
-        new Position(
-            block.getSequence() - 1,
-            block.getPreviousDigests(0),
-            block.getLogTimeMs() - block.getPreviousAgesMs(0)));
+    moveTo(walk, ChainWalk.getLinkTarget(block, /* level= */ 0));
   }
 
   private void moveTo(ChainWalk walk, Position position) {
@@ -327,8 +354,14 @@ final class ChangeBackfill {
     walk.nextReadMs = Long.MIN_VALUE;
     if (position.sequence() == 0 || position.timeMs() <= store.getExpiryTimeMs()) {
       walk.checked = true;
-      walk.gap = null;
-      endPass(walk);
+      walk.gap = walk.skippedGap;
+      walk.skippedGap = null;
+      if (walk.gap instanceof Position gap) {
+        walk.position = gap;
+        walk.segmentStart = gap;
+      } else {
+        endPass(walk);
+      }
     }
   }
 

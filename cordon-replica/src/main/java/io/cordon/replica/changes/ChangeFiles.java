@@ -78,8 +78,9 @@ final class ChangeFiles {
           copiedRuns.stream().collect(groupingBy(ChangeRun::getObject, TreeMap::new, toList()));
       for (Map.Entry<Integer, List<ChangeRun>> entry : runsByObject.entrySet()) {
         Output output = copiedOutputsByObject.computeIfAbsent(entry.getKey(), _ -> new Output());
-        // One file of each object can keep blocks that are older than the deleted ones.
-        long maxCopiedBytes = maxFileBytes / copiedOutputsByObject.size();
+        // One file of each object can keep blocks that are older than the deleted ones, and further
+        // objects can arrive later.
+        long maxCopiedBytes = maxFileBytes / Math.max(MIN_FILE_COUNT, copiedOutputsByObject.size());
         appendToFile(store, output, entry.getValue(), maxCopiedBytes, logTimeMs);
       }
       appendToFile(store, executedOutput, executedRuns, maxFileBytes, logTimeMs);

@@ -2,6 +2,7 @@ package io.cordon.replica.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedChangeDisk;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -318,6 +319,42 @@ class ChangeStoreTest {
 
     assertThat(store.getExpiryTimeMs()).isBetween(1L, 50_000L);
     assertServes(later, 10_000, 10_000 - copiedCount);
+  }
+
+  @Test
+  void objectsThatArriveOneAfterAnotherLoseTheOldestBlocksFirst() {
+    disk.capacityBytes = 400_000;
+    logTimeMs = 100_000;
+    while (disk.files.countBytes() <= disk.capacityBytes && store.getExpiryTimeMs() <= 0) {
+      restartStore();
+      TestChain arrived = new TestChain((int) logTimeMs++).appendBlocks(200, "arrived");
+      for (int end = 200; end > 0; end -= 20) {
+        arrived
+            .getBlocks()
+            .subList(end - 20, end)
+            .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+        cluster.runForMs(1_100);
+      }
+      cluster.runForMs(11_000);
+    }
+
+    // The newest block of each object has the time 2,000.
+    assertThat(store.getExpiryTimeMs()).isBetween(1L, 1_000L);
+  }
+
+  /** Release 0.4.0 appended copied blocks to the file of the executed ones. */
+  @Test
+  @ExpectedFailure(
+      reason = "Files are deleted whole, in the order of their newest blocks",
+      messagePattern = "(?s).*expiry time.*")
+  void filesWithCopiedAndExecutedBlocksLoseTheOldestBlocksFirst() {
+    disk.capacityBytes = 200_000;
+    for (int step = 0; step < 100 && store.getExpiryTimeMs() <= 0; step++) {
+      addBlocks(chain, 9_000 + step, 9_001 + step);
+      writeBlocks(chain, 8_950 - 50 * step, 9_000 - 50 * step);
+    }
+
+    assertThat(store.getExpiryTimeMs()).isPositive().as("expiry time").isLessThan(90_000);
   }
 
   @Test

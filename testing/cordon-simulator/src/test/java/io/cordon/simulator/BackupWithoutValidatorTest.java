@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ObjectState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
@@ -15,6 +16,7 @@ import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.store.ConfigStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A member's host restarts while its domain's only standby is down, so it gets no feed. */
@@ -69,6 +71,31 @@ class BackupWithoutValidatorTest {
     simulation.runForMs(20_000);
     assertThat(simulation.getClusterState().getRoster().isStandby(standby.getIndex())).isFalse();
     assertProofHasRevocation(standby);
+  }
+
+  /** {@code change submit} reports success once a standby has certified the change. */
+  @Test
+  @ExpectedFailure(
+      reason = "A host asks for the certified state of a change only every 2 s",
+      messagePattern = "(?s).*client overrides.*")
+  void theHostHasAnOperatorChangeOnceThatIsCertified() {
+    startCluster();
+    simulation.faults.sendOperatorChange(
+        OperatorAction.newBuilder()
+            .setPutClient(keys.getGenesis().getClients(0).toBuilder().setRevoked(true))
+            .build());
+    for (int step = 0; step < 100 && queryClientOverrides(standby).isEmpty(); step++) {
+      simulation.runForMs(50);
+    }
+    assertThat(queryClientOverrides(standby)).hasSize(1);
+    standby.crash();
+
+    assertThat(queryClientOverrides(host)).as("client overrides").hasSize(1);
+  }
+
+  private List<Client> queryClientOverrides(SimulatedHost source) {
+    StateProof proof = calls.sendQuery(source, BackupRequest.newBuilder()).getStateProof();
+    return new SnapshotReader(proof.getClusterState()).getConfig().getClientOverridesList();
   }
 
   private void assertProofHasRevocation(SimulatedHost source) {
