@@ -262,9 +262,9 @@ class TransferTest {
     harness.incrementCounter(0);
     harness.waitUntil(() -> harness.getReplicas(4).getStatuses().isEmpty(), 500);
     for (Table table : Table.values()) {
-      // Only the host's record of the genesis configuration remains.
+      // Only the host's records of the genesis configuration and of its first start remain.
       assertThat(harness.getHost(4).getLogStorage().listKeys(table))
-          .hasSize(table == Table.REPLICA_STATE ? 1 : 0)
+          .hasSize(table == Table.REPLICA_STATE || table == Table.FREEZES ? 1 : 0)
           .allMatch(key -> key.partition() == ConfigStore.PARTITION);
       assertThat(harness.getHost(4).getSnapshotStorage().listKeys(table)).isEmpty();
     }
