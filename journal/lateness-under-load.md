@@ -61,6 +61,11 @@ A later attempt kept that exemption: a witness started no handover for a domain 
 
 It made the expected failure pass, which ends after 9 s, and was not kept: it only postpones the displacement, and a member that only witnesses supply would get less. The last row shows that the hostile batches and probes suffice to saturate those hosts.
 
+## Returning members
+
+`withheldRepliesThatNeedEndorsersFailNoRequestAfterFifteenSeconds` failed for 2 of 12 seeds at 2cb00aa2, with three requests and one, and its own seed passed again at 4918e59a. In ten seeds, hostile members that answer within the tolerance keep the slowest requests at 2 to 4 s for the whole attack.
+In the test's seed, the failed requests were sent about a second before a host returned from purgatory, and gave their group a second hostile member again. Keeping domains with an offence from forming a blocking set would not have helped: the other hostile member had none. No fix was built.
+
 ## `one-survivor`
 
 It required a view of one member. A learner and early spares now join in the commit that removes the others, so that view never exists, and its learner was a second copy.
