@@ -166,3 +166,60 @@ A model that wrote none of these changes read every test, fixture, checker, scen
 | `BoundsChecker`, the vectors, `scenarios/reference`, the removed `@ExpectedFailure`s and all others | As strict or stricter: new tables, versions, samples or signatures |
 
 Another model read this reviewer's own edits (5642643d), and found each at least as strict.
+
+## From 30376117 to 62be2fc3
+
+A model that wrote none of these changes read every changed test, fixture, checker and script, except those of 529dbc1d and e9922167. Nobody has reviewed its own edits.
+
+| weaker | state |
+|---|---|
+| `OperationsIT` no longer submitted a change from `--assume-uncaptured` | `aFrozenObjectNeedsAnAssumptionWhileTwoDomainsAreSilent` now submits it and reads the write back. It passed on real processes. It kills two hosts, so only the other two tests assert that nobody is sanctioned. |
+| `bin/attack-matrix` ran `corrupt-snapshot` without learners at every size | It now does so only where every domain would have a copy. With 40 domains the learners stay; that was not run. With 10 domains, only `mixed` corrupts history items for learners. |
+| The extended seeds lost their large requests | **Not restored.** No seed reaches `BATCH_FULL`, or has several large states. `SequentialReplay` needs the batch's budget first. Seeds 1 to 10,000 are unchanged. |
+
+| change | verdict |
+|---|---|
+| Seeds that failed `RECEIPT_MATCHES_REPLAY` | The product was right. 10416 and 10704, which nobody had examined, pass at ba6d4aae if the replay skips the `BATCH_FULL` positions. Those are a suffix of one batch, from index 37 and 35. That agrees with the documented costs: about 260 Ki units for eight values and their pages, of 10 Mi. |
+| Seed 10275, `BOUNDED_TABLES` | No leak: without the limit, the host's pages peaked at 60 MB in six stores, for three objects, and fell to 25 MB in three |
+| `ChangeHistoryChecker.readSnapshotHeight` | Justified: a copy replays from its own snapshot, and the final check still requires every block. In 10416 and 10704, all 2,806 checks had the same height under both rules. No test showed that this checker can fail; `PlantedBugTest.detectsASnapshotBeforeItsChangesAreDurable` now does, at seed 3. |
+| `ReceiptSizeTest` allows 5.5 MB for `epochs.json` | Justified: no manual page promises 4 MB, and the margin fell from 25% to 7%. The file's limit of 256 MiB now holds about 52,000 epochs of 40 domains, not 80,000. A conflict report's 1 MiB holds fewer too, and then starts at the common epoch. No documented count of epochs depends on either. |
+| `TransferTest` expects one key in `FREEZES` | As strict: the count is exact, and the key must be in the host's partition |
+| `FalseProbeBehavior` allocates signature indexes | Justified: otherwise its own overlaps would exempt its victims. Its deliberate overlap of rounds stays. Only `DemandedSignaturesTest` attacks the new bound. |
+| `bin/check` | The same tests and limits. It budgets 5 GiB for each simulator JVM, whose heap may reach 6 GiB. |
+| `ScriptedAuthority`, `Epochs`, `SampleRecords`, `GrownClusterTest` | As strict: they sign with the count that the genesis file requires |
+| The simulated disks and links, `SimulationTest`, `BoundsChecker` and all others | As strict or stricter. `InitHostTest.aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart` is skipped under `noatime`. |
+
+`duplicates` reports 13 pairs. They are fixtures, fields and constructors, and none is logic of the product. The new names follow the vocabulary rule.
+
+### New expected failures
+
+By reading, each pattern matches only the assertion of its stated reason. These cannot pass merely by a fix:
+
+| test | reason |
+|---|---|
+| `theHostHasAnOperatorChangeOnceThatIsCertified` | It crashes the standby at the certification. The fix left to try delays `change submit`, which it does not call. |
+| `aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult` | The fix left to try needs the pinned JDK in the other host's settings |
+| `aLieAtALegacyHeightIsCorroborated` | `aLegacyHeightPreventsCorroborationButNotTheVerificationOfARecord` requires the opposite for the same input |
+| `correctHoldersThatNeedMoreThanADayAreAwaited`, `hostileHoldersThatFeignProgressAreIgnoredWithinAnHour` | They have the same reports, so at most one can pass |
+| `relayedRequestsDelayNoLaterRequestOfTheirClient` | It has no relay: the client's requests reach every member directly |
+| `assumeUncapturedKeepsAReceiptWhoseCorrectSignersAreSilent`, `oneHostHaltsTheStandbysWithoutACertificate`, `twoHostileMembersAddNoLearner` | Each input equals that of a run which needs the opposite, so they record limits |
+
+### Known issues that lose data, give a wrong answer or exclude wrongly
+
+| issue | verdict |
+|---|---|
+| `--assume-uncaptured` | The proof holds for two silent domains |
+| A cached result of an earlier release | One real attempt failed, for an unknown cause. **Left to try:** results from the change history, and executing its latest writes to fill the cache. Both are partial. |
+| A rollback that at most f domains report | The proof holds: hostile domains can send the same reports |
+| A copied key under `noatime` | No attempt and no proof. **Left to try:** always require `--first-start`, which breaks the installation steps of 0.4.0. |
+| A pipe's reader fails late | The proof holds for the writer. **Left to try:** a second cursor file that the caller commits. |
+| Slow holders of a change history | The proof holds only for a wait that must end. **Left to try:** after a day, refuse the removal without `--allow-loss`. |
+| Mixed change files of 0.4.0 | No attempt. **Left to try:** rewrite those files. |
+| A stale backup within 2 s of a change | No attempt. **Left to try:** `change submit` waits for the hosts. |
+| Retention and clients changed under 0.4.0 | No state has the time. **Left to try:** refuse that `--until` unless operators name the retention. |
+| A later build of the JDK | No attempt. **Left to try:** the service version names the JDK's image. |
+| Keys of an earlier epoch | Outside the fault bound. **Left to try:** erased keys for each epoch, which only narrow it. |
+| An `epochs.json` from before a rise of f | One fix is built. The proof holds where f reaches an earlier Q - 1. For a smaller rise, certificates and receipts within the anchor's epoch could need more keys, at a cost in availability. |
+| Snapshots of whole machines | The proof holds: the inputs equal those after a power cut |
+| Stopped clocks | The proof holds, and one real attempt failed |
+| Feigned restarts; a lie at a legacy height | Both exclude too little, and nobody wrongly. The proof for the first holds. |

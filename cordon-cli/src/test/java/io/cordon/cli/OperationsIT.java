@@ -193,6 +193,7 @@ class OperationsIT {
         .containsPattern("is faulted.*OutOfMemoryError.*CounterService")
         .doesNotContain("oversized");
     checkRecoveryKeepsCertifiedWrite();
+    cluster.assertNoSanction();
   }
 
   @Test
@@ -209,6 +210,7 @@ class OperationsIT {
         .contains("object 0 is frozen");
     assertThat(runRecovery("").assertExitCode(0).error()).contains("on has a receipt");
     checkRecoveryKeepsCertifiedWrite();
+    cluster.assertNoSanction();
   }
 
   @Test
@@ -221,6 +223,7 @@ class OperationsIT {
     assertThat(runRecovery("").assertExitCode(1).error()).contains("pass --assume-uncaptured");
     assertThat(runRecovery("--assume-uncaptured").assertExitCode(0).error())
         .contains("MAY HAVE RECEIPTS if the group is captured");
+    checkRecoveryKeepsCertifiedWrite();
   }
 
   @Test
@@ -448,13 +451,8 @@ class OperationsIT {
     waitUntil(
         "object 0 serves",
         () -> runCommand(request, cluster.genesis, key, REQUEST).exitCode() == 0);
-    assertThat(
-            runCommand(request, cluster.genesis, key, REQUEST)
-                .parseJson()
-                .at("/result/value")
-                .asInt())
-        .isEqualTo(2);
-    cluster.assertNoSanction();
+    JsonNode response = runCommand(request, cluster.genesis, key, REQUEST).parseJson();
+    assertThat(response.at("/result/value").asInt()).isEqualTo(2);
   }
 
   private void startCluster(int objectCount, int... hostCounts) throws IOException {

@@ -122,6 +122,16 @@ class PlantedBugTest {
   }
 
   @Test
+  void detectsASnapshotBeforeItsChangesAreDurable() throws ReflectiveOperationException {
+    assertDetected(
+        patchResult(
+            "replica.changes.ChangeStore",
+            "getDurableHeight",
+            code -> code.pop2().loadConstant(Long.MAX_VALUE)),
+        Invariant.CHANGE_HISTORY_IS_DURABLE);
+  }
+
+  @Test
   void patchWithoutATargetIsRefused() {
     assertThatThrownBy(() -> new PatchingClassLoader(skipSync("protocol.Quorums", "getMajority")))
         .hasMessageContaining("matches no instruction");
