@@ -219,7 +219,7 @@ public final class ArchiveReplay implements RestoreSource {
             block,
             services.computeIfAbsent(
                 block.getService(),
-                version -> CertifiedSnapshot.loadService(version, catalog).getService()));
+                version -> CertifiedSnapshot.loadService(version, catalog).getService()), catalog);
         height = block.getHeight();
         pendingCount += block.getChangesCount();
         if (pendingCount >= CHANGES_PER_COMMIT) {

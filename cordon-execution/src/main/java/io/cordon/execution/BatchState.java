@@ -1,5 +1,6 @@
 package io.cordon.execution;
 
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ final class BatchState {
   private final ObjectState startState;
   private final long logTimeMs;
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
+  private Map<KeyHash, Entry> parentWrites = Map.of();
   private long horizonMs;
   private long usedExtraPurgeUnits;
   private boolean chargesProofs = true;
@@ -42,6 +44,17 @@ final class BatchState {
     BatchState state = new BatchState(startState, /* logTimeMs= */ Long.MIN_VALUE);
     state.chargesProofs = false;
     return state;
+  }
+
+  /** Returns a view of a replay's state, whose own writes take effect with {@link #mergeOverlay}. */
+  BatchState createOverlay() {
+    BatchState overlay = createForReplay(startState);
+    overlay.parentWrites = writes;
+    return overlay;
+  }
+
+  void mergeOverlay(BatchState overlay) {
+    writes.putAll(overlay.writes);
   }
 
   ObjectState getStartState() {
@@ -72,7 +85,7 @@ final class BatchState {
   /** The cost is that of the start state, whatever earlier requests of the batch did to the key. */
   TrieReader.Lookup findEntry(KeyHash key) {
     TrieReader.Lookup stored = startState.reader.findEntry(startState.rootNode, key);
-    Entry written = writes.get(key);
+    Entry written = writes.getOrDefault(key, parentWrites.get(key));
     return new TrieReader.Lookup(
         written == null ? stored.entry() : written, chargesProofs ? stored.proofBytes() : 0);
   }

@@ -11,6 +11,9 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes verified blocks on an earlier state of their object. The service's entries and the
@@ -19,6 +22,12 @@ import io.cordon.protocol.proto.Result;
  */
 public final class ChangeReplayer {
   private static final int CHANGES_PER_COMMIT = 1 << 14;
+
+  private record Attempt(BatchState overlay, @Nullable EncodedBlock replayed) {
+    boolean differsFrom(ChangeBlock block) {
+      return replayed == null || !replayed.block().equals(block);
+    }
+  }
 
   private final ClusterIdentity cluster;
   private final int object;
@@ -41,53 +50,23 @@ public final class ChangeReplayer {
   }
 
   /**
-   * Executes the block after the head. After an exception, discard the replayer.
+   * Executes the block after the head.
    *
    * @param service the code of the block's service version
+   * @param legacyServices finds that code under the rules of release 0.4.0
    * @throws InvalidMessageException unless the execution gives the same block
    */
-  public void replayBlock(ChangeBlock block, Service service) throws InvalidMessageException {
-    OrderEntry entry =
-        OrderEntry.newBuilder()
-            .setObject(object)
-            .setHeight(block.getHeight())
-            .setLogTimeMs(block.getLogTimeMs())
-            .build();
-    ChangeRecorder recorder = new ChangeRecorder(pending, cluster.getClusterId(), object);
-    if (ExpiryHorizon.findRetentionMs(service, block.getService()).isPresent()) {
-      pending.putEntry(ExpiryHorizon.KEY, ExpiryHorizon.encodeHorizon(block.getHorizonMs()));
+  public void replayBlock(ChangeBlock block, Service service, ServiceResolver legacyServices) throws InvalidMessageException {
+    Attempt attempt = executeBlock(block, service);
+    if (attempt.differsFrom(block)) {
+      attempt = findLegacyAttempt(block, legacyServices).orElse(attempt);
     }
-    for (Change change : block.getChangesList()) {
-      Request request = change.getRequest();
-      Client caller =
-          Client.newBuilder()
-              .setId(request.getClient())
-              .addAllRolesValue(change.getRolesValueList())
-              .build();
-      ServiceCall call =
-          new ServiceCall(
-              pending,
-              entry,
-              block.getService(),
-              caller,
-              cluster.getObjectCount(),
-              block.getHorizonMs());
-      Result.Builder result =
-          BatchExecutor.setPosition(
-              call.invokeService(service, request.getPayload()), entry, change.getIndex());
-      recorder.recordCall(request, caller, result, call);
-      Entry storedResult = BatchExecutor.createStoredResult(request, result);
-      if (storedResult.isVisible(endTimeMs)) {
-        pending.putEntry(
-            KeyHash.hashRequestKey(request.getClient(), request.getRequestId()), storedResult);
-      }
-    }
-    EncodedBlock replayed = recorder.finishBlock(entry, block.getService(), block.getHorizonMs());
-    if (replayed == null || !replayed.block().equals(block)) {
+    if (attempt.differsFrom(block)) {
       throw new InvalidMessageException(
           "replaying block %d (height %d) of object %d after block %d gives other results, writes or previous digests than the cluster recorded",
-          block.getSequence(), block.getHeight(), object, recorder.getStartHead().getSequence());
+          block.getSequence(), block.getHeight(), object, getHead().getSequence());
     }
+    pending.mergeOverlay(attempt.overlay());
     pendingCount += block.getChangesCount();
     if (pendingCount >= CHANGES_PER_COMMIT) {
       commitState();
@@ -100,5 +79,65 @@ public final class ChangeReplayer {
     pending = BatchState.createForReplay(state);
     pendingCount = 0;
     return state;
+  }
+
+  /** A block does not record its rules, but only the right ones give its results and writes. */
+  private Optional<Attempt> findLegacyAttempt(ChangeBlock block, ServiceResolver legacyServices) {
+    ServiceVersion version = block.getService();
+    RuleSet rules =
+        RuleSet.selectRules(version, OrderEntry.newBuilder().setRecordsChanges(true).build());
+    if (rules == RuleSet.CURRENT
+        || !(legacyServices.findLegacyService(version, rules).orElse(null) instanceof Service service)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new LegacyReplay<Attempt>(
+                service,
+                version.getContainmentVersion(),
+                block.getChangesCount(),
+                variant -> executeBlock(block, variant),
+                attempt -> Optional.ofNullable(attempt.replayed()),
+                attempt -> attempt.differsFrom(block))
+            .findSignedExecution(executeBlock(block, service)));
+  }
+
+  private Attempt executeBlock(ChangeBlock block, Service service) {
+    BatchState overlay = pending.createOverlay();
+    OrderEntry entry =
+        OrderEntry.newBuilder()
+            .setObject(object)
+            .setHeight(block.getHeight())
+            .setLogTimeMs(block.getLogTimeMs())
+            .build();
+    ChangeRecorder recorder = new ChangeRecorder(overlay, cluster.getClusterId(), object);
+    if (ExpiryHorizon.findRetentionMs(service, block.getService()).isPresent()) {
+      overlay.putEntry(ExpiryHorizon.KEY, ExpiryHorizon.encodeHorizon(block.getHorizonMs()));
+    }
+    for (Change change : block.getChangesList()) {
+      Request request = change.getRequest();
+      Client caller =
+          Client.newBuilder()
+              .setId(request.getClient())
+              .addAllRolesValue(change.getRolesValueList())
+              .build();
+      ServiceCall call =
+          new ServiceCall(
+              overlay,
+              entry,
+              block.getService(),
+              caller,
+              cluster.getObjectCount(),
+              block.getHorizonMs());
+      Result.Builder result =
+          BatchExecutor.setPosition(
+              call.invokeService(service, request.getPayload()), entry, change.getIndex());
+      recorder.recordCall(request, caller, result, call);
+      Entry storedResult = BatchExecutor.createStoredResult(request, result);
+      if (storedResult.isVisible(endTimeMs)) {
+        overlay.putEntry(
+            KeyHash.hashRequestKey(request.getClient(), request.getRequestId()), storedResult);
+      }
+    }
+    return new Attempt(overlay, recorder.finishBlock(entry, block.getService(), block.getHorizonMs()));
   }
 }

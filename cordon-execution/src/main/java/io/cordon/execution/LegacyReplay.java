@@ -2,7 +2,6 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
-import io.cordon.protocol.proto.ResultHeader;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -14,8 +13,10 @@ import java.util.function.Predicate;
  * has signed. Nothing recorded the caches and hashes that decided whether a call reached a limit,
  * but the signed header shows which outcome occurred. No other header is ever preferred to the
  * first replay's.
+ *
+ * @param <T> an execution of a batch, or of its block in an archive
  */
-public final class LegacyReplay {
+public final class LegacyReplay<T> {
   /** Bounds the search for a header that no variant reproduces. */
   private static final int MAX_CALL_COUNT = 16_384;
 
@@ -31,52 +32,59 @@ public final class LegacyReplay {
 
   private final Service service;
   private final int containmentVersion;
-  private final Function<Service, ExecutedBatch> execution;
-  private final Predicate<ResultHeader> contradictsSignature;
+  private final int callCount;
+  private final Function<Service, T> execution;
+  private final Function<T, Object> signedContent;
+  private final Predicate<T> contradictsSignature;
   private int totalCallCount;
 
-  /** {@code execution} executes the height from its start state, with the given service. */
+  /** {@code execution} executes the height from its start state, with the given service, in at most {@code callCount} calls. {@code signedContent} extracts what a signature covers. */
   public LegacyReplay(
       Service service,
       int containmentVersion,
-      Function<Service, ExecutedBatch> execution,
-      Predicate<ResultHeader> contradictsSignature) {
+      int callCount,
+      Function<Service, T> execution,
+      Function<T, Object> signedContent,
+      Predicate<T> contradictsSignature) {
     this.service = service;
     this.containmentVersion = containmentVersion;
+    this.callCount = callCount;
     this.execution = execution;
+    this.signedContent = signedContent;
     this.contradictsSignature = contradictsSignature;
   }
 
   /** Returns the signed execution, or {@code firstReplay} if no variant has the signed header. */
-  public ExecutedBatch findSignedExecution(ExecutedBatch firstReplay) {
+  public T findSignedExecution(T firstReplay) {
     // The first replay can have filled a cache that the signer had.
-    ExecutedBatch executed = executeVariants(_ -> Variant.UNCHANGED);
-    if (contradictsSignature.test(executed.header())) {
+    T executed = executeVariants(_ -> Variant.UNCHANGED);
+    if (contradictsSignature.test(executed)) {
       executed = executeVariants(_ -> Variant.RAISED_STEP_LIMIT);
     }
-    if (contradictsSignature.test(executed.header())) {
+    if (contradictsSignature.test(executed)) {
       executed = optimizeStringHash(firstReplay, Variant.UNCHANGED, Variant.OPTIMIZED_CALL_HASH);
     }
-    if (contradictsSignature.test(executed.header())) {
+    if (contradictsSignature.test(executed)) {
       executed = optimizeInitializers();
     }
     Variant[] variants = Variant.values();
     for (int variantIndex = 1; variantIndex < variants.length; variantIndex++) {
       Variant variant = variants[variantIndex];
-      for (int index = 0; index < firstReplay.results().size() && canContinue(executed); index++) {
+      for (int index = 0; index < callCount && canContinue(executed); index++) {
         int changedIndex = index;
         executed = executeVariants(call -> call == changedIndex ? variant : Variant.UNCHANGED);
       }
     }
-    return contradictsSignature.test(executed.header()) ? firstReplay : executed;
+    return contradictsSignature.test(executed) ? firstReplay : executed;
   }
 
   /** The JVM can have optimized or deoptimized the hash before any call that it changes. */
-  private ExecutedBatch optimizeStringHash(
-      ExecutedBatch throwingReplay, Variant throwing, Variant optimized) {
-    ExecutedBatch executed = executeVariants(_ -> optimized);
-    int callCount =
-        executed.header().equals(throwingReplay.header()) ? 0 : executed.results().size();
+  private T optimizeStringHash(
+      T throwingReplay, Variant throwing, Variant optimized) {
+    T executed = executeVariants(_ -> optimized);
+    if (signedContent.apply(executed).equals(signedContent.apply(throwingReplay))) {
+      return executed;
+    }
     for (int index = 1; index < callCount && canContinue(executed); index++) {
       int firstIndex = index;
       executed = executeVariants(call -> call < firstIndex ? throwing : optimized);
@@ -89,19 +97,19 @@ public final class LegacyReplay {
   }
 
   /** The JVM can have optimized the hash before it loaded the jar. */
-  private ExecutedBatch optimizeInitializers() {
-    ExecutedBatch executed = executeVariants(_ -> Variant.OPTIMIZED_INITIALIZER_HASH);
-    return contradictsSignature.test(executed.header())
+  private T optimizeInitializers() {
+    T executed = executeVariants(_ -> Variant.OPTIMIZED_INITIALIZER_HASH);
+    return contradictsSignature.test(executed)
         ? optimizeStringHash(
             executed, Variant.OPTIMIZED_INITIALIZER_HASH, Variant.OPTIMIZED_STRING_HASH)
         : executed;
   }
 
-  private boolean canContinue(ExecutedBatch executed) {
-    return totalCallCount < MAX_CALL_COUNT && contradictsSignature.test(executed.header());
+  private boolean canContinue(T executed) {
+    return totalCallCount < MAX_CALL_COUNT && contradictsSignature.test(executed);
   }
 
-  private ExecutedBatch executeVariants(IntFunction<Variant> variantByCallIndex) {
+  private T executeVariants(IntFunction<Variant> variantByCallIndex) {
     return execution.apply(new VariedService(variantByCallIndex));
   }
 

@@ -19,6 +19,7 @@ import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,7 +153,7 @@ class ChangeChainTest {
     ChangeReplayer replayer =
         new ChangeReplayer(harness.cluster.getIdentity(), 0, backup, harness.logTimeMs);
     for (ChangeBlock block : blocks) {
-      replayer.replayBlock(block, harness.createService());
+      replayer.replayBlock(block, harness.createService(), _ -> Optional.empty());
     }
     harness.state = replayer.commitState();
 
@@ -178,7 +179,7 @@ class ChangeChainTest {
 
   private void replayOnEmptyState(ChangeBlock block) throws InvalidMessageException {
     new ChangeReplayer(harness.cluster.getIdentity(), 0, ObjectState.EMPTY, 0)
-        .replayBlock(block, harness.createService());
+        .replayBlock(block, harness.createService(), _ -> Optional.empty());
   }
 
   private ChangeHead readHead() {

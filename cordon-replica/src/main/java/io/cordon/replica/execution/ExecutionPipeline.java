@@ -74,8 +74,8 @@ public final class ExecutionPipeline {
         return executed;
       }
       int containmentVersion = input.clients().getConfig().getService().getContainmentVersion();
-      return new LegacyReplay(
-              service, containmentVersion, variant -> executeOnce(state, variant), needsRetry)
+      return new LegacyReplay<ExecutedBatch>(
+              service, containmentVersion, executed.results().size(), variant -> executeOnce(state, variant), ExecutedBatch::header, replay -> needsRetry.test(replay.header()))
           .findSignedExecution(executed);
     }
 
