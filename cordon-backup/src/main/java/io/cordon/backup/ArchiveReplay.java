@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import java.util.ArrayList;
+import io.cordon.client.changefeed.ObjectCursor;
 import io.cordon.api.Service;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ChangeReplayer;
@@ -81,12 +83,10 @@ public final class ArchiveReplay implements RestoreSource {
 
   @Override
   public void prepareObjects(Path scratchDirectory) throws IOException {
-    ArchiveVerifier verifier =
-        new ArchiveVerifier(
-            files,
-            end,
-            backups.decryption(),
-            backups.readCursors(List.copyOf(end.heads().keySet()), progress));
+    Map<Integer, ObjectCursor> cursors =
+        backups.readCursors(List.copyOf(end.heads().keySet()), progress);
+    omitNewerObjects(cursors);
+    ArchiveVerifier verifier = new ArchiveVerifier(files, end, backups.decryption(), cursors);
     verifier.verifySegments(
         verifier.findFirstSegment(), block -> partitionBlock(block, scratchDirectory), progress);
     progress.accept(
@@ -152,6 +152,39 @@ public final class ArchiveReplay implements RestoreSource {
     for (Partition partition : partitions.values()) {
       partition.channel().close();
     }
+  }
+
+  /**
+   * Removes the objects whose backup is at a later height than the archive's end. Blocks of theirs
+   * that continue from the backup are those that a restore has discarded.
+   */
+  private void omitNewerObjects(Map<Integer, ObjectCursor> cursors) throws IOException {
+    List<Integer> newerObjects = new ArrayList<>();
+    boolean addsChanges = false;
+    for (Map.Entry<Integer, ObjectCursor> entry : cursors.entrySet()) {
+      ArchiveEnd.Head head = end.getHead(entry.getKey());
+      if (head.certified().cursor().digest().equals(entry.getValue().digest())) {
+        continue;
+      }
+      if (backups.readHeight(entry.getKey()) > head.height()) {
+        newerObjects.add(entry.getKey());
+      } else {
+        addsChanges = true;
+      }
+    }
+    if (newerObjects.isEmpty()) {
+      return;
+    }
+    if (!addsChanges) {
+      throw new InvalidFileException(
+          files.getManifestFile(),
+          "the archive ends before the backup in objects %s, and adds no change to it; omit --archive"
+              .formatted(newerObjects));
+    }
+    progress.accept(
+        "warning: the archive ends before the backup in objects %s, which keep the backup's state"
+            .formatted(newerObjects));
+    newerObjects.forEach(cursors::remove);
   }
 
   private long getEndTimeMs() {

@@ -183,6 +183,13 @@ public record BackupDirectory(
         uncertified);
   }
 
+  /** Returns the height of the saved state, without reading that state. */
+  long readHeight(int object) throws IOException {
+    return readUncertifiedState(object) instanceof UncertifiedState state
+        ? state.height()
+        : readSnapshot(object).reader().getSettledCheckpoint(object).getHeight();
+  }
+
   private @Nullable UncertifiedState readUncertifiedState(int object) throws IOException {
     Path file = getUncertifiedFile(object);
     if (!FileChecks.isPresent(file)) {

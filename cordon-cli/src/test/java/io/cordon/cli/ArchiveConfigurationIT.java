@@ -1,7 +1,12 @@
 package io.cordon.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.DirectoryStream;
+import java.util.stream.IntStream;
+import io.cordon.api.ObjectRouter;
 import io.cordon.backup.proto.ArchiveManifest;
 import io.cordon.execution.ServiceEntries;
 import io.cordon.fixtures.GnuPg;
@@ -167,6 +172,41 @@ class ArchiveConfigurationIT {
   }
 
   @Test
+  void eachObjectGetsTheNewerOfItsBackupAndTheArchive() throws IOException {
+    runCommand(0, "backup GENESIS --output @backup");
+    for (int index = 0; index < 18; index++) {
+      if (index == 9) {
+        runCommand(0, "archive GENESIS --output @archive");
+      }
+      registerPrescription("clients/client-0000.key", "RX-" + index, 86_400_000);
+    }
+    runCommand(0, "backup GENESIS --output @newer");
+    assertThat(
+            runCommand(
+                    2,
+                    "restore cluster GENESIS --backup @newer --archive @archive --output @refused"
+                        + SHAPE)
+                .error())
+        .contains("archive/manifest", "ends before");
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory.resolve("newer"), "{object-0.*,cluster-*}")) {
+      for (Path file : files) {
+        Files.copy(file, directory.resolve("backup").resolve(file.getFileName()), REPLACE_EXISTING);
+      }
+    }
+    long laterCount =
+        IntStream.range(9, 18)
+            .filter(
+                index ->
+                    ObjectRouter.getObjectIndex(("RX-" + index).getBytes(UTF_8), OBJECT_COUNT) == 0)
+            .count();
+
+    assertThat(laterCount).isBetween(1L, 8L);
+    assertThat(countEntries("restored", restoreCluster("restored", ""), Instant.now()))
+        .isEqualTo(9 + laterCount);
+  }
+
+  @Test
   void anEncryptedArchiveWithoutSegmentsDoesNotContinueInPlaintext() throws Exception {
     try (GnuPg gpg = new GnuPg(directory)) {
       gpg.generateKey("vault", "future-default", "");
@@ -211,7 +251,10 @@ class ArchiveConfigurationIT {
   }
 
   private int countRestoredEntries(String name, Instant until) throws IOException {
-    Genesis genesis = restoreCluster(name, " --until " + until);
+    return countEntries(name, restoreCluster(name, " --until " + until), until);
+  }
+
+  private int countEntries(String name, Genesis genesis, Instant until) throws IOException {
     AtomicInteger entryCount = new AtomicInteger();
     for (int object = 0; object < OBJECT_COUNT; object++) {
       Path file =

@@ -209,10 +209,24 @@ class BackupIT {
         .assertExitCode(0);
     cluster.startManagers();
     assertThat(collectAnswers(cluster)).isEqualTo(answers);
+    checkArchiveRevivesNoDiscardedClaim(cluster, archive);
     assertThat(sendRequest(cluster, "authorize", 1, "C3").path("fill_number").asInt()).isEqualTo(2);
     runCommand("backup --genesis %s --output %s", cluster.genesis, directory.resolve("later"))
         .assertExitCode(0);
     assertThat(cluster.fetchStatus().path("exclusions")).isEmpty();
+  }
+
+  /** The archive's claim continues the chain of a backup from after the restore. */
+  private void checkArchiveRevivesNoDiscardedClaim(OperatedCluster cluster, Path archive) {
+    Path laterBackup = directory.resolve("after-restore");
+    runCommand("backup --genesis %s --output %s", cluster.genesis, laterBackup).assertExitCode(0);
+    assertThat(
+            runCommand(
+                    "restore cluster --genesis %s --backup %s --archive %s" + SHAPE,
+                    cluster.genesis, laterBackup, archive, directory.resolve("revived"))
+                .assertExitCode(2)
+                .error())
+        .contains("ends before the backup");
   }
 
   private void checkArchiveRestoresTheLaterClaim(OperatedCluster cluster, Path archive)
