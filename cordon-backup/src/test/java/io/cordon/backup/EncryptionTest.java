@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
@@ -232,9 +233,26 @@ class EncryptionTest {
         .isEqualTo(content);
   }
 
-  /** GnuPG 2.5.18 generated this key of type ed448 with cv448, which does not expire. */
   @Test
   void aKeyOfAnUnsupportedAlgorithmIsRefusedWithItsCause() throws IOException {
+    Path file = writeCv448Key();
+
+    assertThatThrownBy(() -> Encryption.readPublicKeys(List.of(file)))
+        .hasMessageContainingAll("cv448.pub", "algorithm is not supported");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Bouncy Castle cannot read GnuPG's encoding of a cv448 point",
+      messagePattern = "algorithm is not supported")
+  void aKeyWithCv448Encrypts() throws IOException {
+    Path file = encryptContent(content, writeCv448Key().getFileName().toString());
+
+    assertThat(new String(Files.readAllBytes(file), UTF_8)).isNotEmpty().doesNotContain("patient");
+  }
+
+  /** GnuPG 2.5.18 generated this key of type ed448 with cv448, which does not expire. */
+  private Path writeCv448Key() throws IOException {
     String key =
         """
         mEkFZZIAgBYAAAA/AytlcQHHcWBS6/JlgvVGdp4nzxLjk3ki6CXJCR7toGp4zcWbX8OlyepXFso0wPNE8NcmD6BH
@@ -247,10 +265,7 @@ class EncryptionTest {
         MiwyAhsMAABy5AHIqG5RE9ArvMsT2MW/Mk0FtklPBsAKvlzqQD47trk7kOjxgMKs/OLdLvRE4/zQ4YROufmy7ybS
         lYmAAcUdCe+SVR8pJ+AyJYKtQjndDjloWO+s045NKL3uD7WdGIwMv0MzAYEieXhOtKOQPICaD6pjbyy/NgA=
         """;
-    Path file = Files.write(directory.resolve("cv448.pub"), Base64.getMimeDecoder().decode(key));
-
-    assertThatThrownBy(() -> Encryption.readPublicKeys(List.of(file)))
-        .hasMessageContainingAll("cv448.pub", "algorithm is not supported");
+    return Files.write(directory.resolve("cv448.pub"), Base64.getMimeDecoder().decode(key));
   }
 
   private String readText(String name) throws IOException {

@@ -3,6 +3,7 @@ package io.cordon.cli;
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ReservedPorts;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -67,6 +68,20 @@ class ConsumerFaultIT {
     assertThat(awaitExit(failed)).isEqualTo(1);
 
     assertThat(readChanges(cursor)).hasSize(10);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The command stores its cursor before the reader of its pipe has processed the lines",
+      messagePattern = "lines after the reader failed")
+  void theLinesOfAReaderThatFailsAfterTheCommandAreRepeated() throws Exception {
+    Path cursor = createCursor();
+    registerPrescriptions(3);
+    String script = "set -o pipefail; \"$@\" | { [ $(wc -l) = 3 ] && exit 7; }";
+    assertThat(awaitExit(startCommand("changefeed --cursor " + cursor, "bash", "-c", script, "-")))
+        .isEqualTo(7);
+
+    assertThat(readChanges(cursor)).as("lines after the reader failed").hasSize(3);
   }
 
   /** The reader holds all lines in its buffer, as a filter whose output is no terminal can. */

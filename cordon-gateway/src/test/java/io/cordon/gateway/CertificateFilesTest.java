@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.KeyFile;
 import java.io.IOException;
@@ -75,6 +76,23 @@ class CertificateFilesTest extends GatewayFixture {
     Files.writeString(tokenFile, token + "\n" + "b".repeat(64));
     loader.loadCallers(files, true);
     assertThat(loader.getCallers().listErrors()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Two joined tokens form a valid token, and a new gateway knows no previous one",
+      messagePattern = "errors for joined tokens")
+  void aTokenThatWasAppendedWithoutANewlineBeforeTheStartIsReported() throws IOException {
+    Path keyFile = outputDirectory.resolve("shop.key");
+    new KeyFile(Ed25519.generatePrivateKey()).writeKey(keyFile);
+    Path tokenFile = outputDirectory.resolve("shop.token");
+    String token = SecretFiles.readOrCreateTokens(tokenFile).getFirst();
+    Files.writeString(tokenFile, token + "b".repeat(64));
+    CallerLoader loader = new CallerLoader(cluster.getIdentity());
+
+    loader.loadCallers(List.of(new CallerFiles(keyFile, tokenFile, null, false)), true);
+
+    assertThat(loader.getCallers().listErrors()).as("errors for joined tokens").hasSize(1);
   }
 
   @Test

@@ -171,6 +171,35 @@ class CorrectHostSanctionTest {
     assertNoDisplacement(simulation);
   }
 
+  /** The faults of the scenario {@code pauses-under-attack}, with three objects. */
+  @Test
+  @ExpectedFailure(
+      reason = "While hostile members withhold, a pause of 2 s counts as a correct member's lateness",
+      messagePattern = "causes of removals of correct members.*CAUSE_COMPLAINTS")
+  void pausesUnderAttackDisplaceNoCorrectMember() {
+    String behavior = "slow+valid-flood+withhold-data+withhold-replies";
+    AttackScript script =
+        AttackScript.createScript(behavior, 7, 1, 6, List.of(2, 2, 2), Attack.DEFAULT_LEARNERS);
+    script.setCpuSlowdown(4);
+
+    script.runSteps(
+        () -> {
+          script.compromiseDomains();
+          script.simulation.runForMs(5_000);
+          List<SimulatedHost> members = script.listCorrectMembers();
+          for (int index = 0; index < 8; index++) {
+            pauseHosts(script.simulation, List.of(members.get(index % members.size())), 2_000);
+            script.simulation.runForMs(3_000);
+            assertThat(script.simulation.monitor.getLog().getRecords())
+                .flatMap(record -> record.getViewChange().getRemovalsList())
+                .filteredOn(removal -> script.isCorrectHost(removal.getMember().getHost()))
+                .map(Removal::getCause)
+                .as("causes of removals of correct members")
+                .doesNotContain(Cause.CAUSE_COMPLAINTS);
+          }
+        });
+  }
+
   private static void assertNoDisplacement(Simulation simulation) {
     assertThat(simulation.monitor.getLog().getRecords())
         .flatMap(record -> record.getViewChange().getRemovalsList())

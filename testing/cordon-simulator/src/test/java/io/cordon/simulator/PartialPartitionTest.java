@@ -2,6 +2,8 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -65,13 +67,25 @@ class PartialPartitionTest {
     assertServiceWithCutMembers(domainCount, hostsPerDomain, replicaCount, cutCount);
   }
 
-  private static void assertServiceWithCutMembers(
+  @Test
+  @ExpectedFailure(
+      reason = "Cut-off members of a majority of the domains corroborate each other's complaints",
+      messagePattern = "reachable hosts that entered purgatory")
+  void membersThatAreCutOffPutNoReachableHostInPurgatory() {
+    assertThat(assertServiceWithCutMembers(6, 2, 6, 4))
+        .as("reachable hosts that entered purgatory")
+        .isEmpty();
+  }
+
+  /** Returns the hosts that entered purgatory although they were not cut off. */
+  private static List<Integer> assertServiceWithCutMembers(
       int domainCount, int hostsPerDomain, int replicaCount, int cutCount) {
     RankedCluster cluster =
         new RankedCluster(
             RankedCluster.createBuilder(domainCount, replicaCount)
                 .setDomains(domainCount, hostsPerDomain),
             IntStream.empty());
+    List<Integer> sanctionedHosts = new ArrayList<>();
     cluster.runSteps(
         () -> {
           List<Integer> cutHosts =
@@ -96,6 +110,9 @@ class PartialPartitionTest {
           cluster.simulation.runForMs(30_000);
 
           cluster.assertNoFailureSince(cluster.getTimeMs());
+          sanctionedHosts.addAll(StagedAttack.listSanctionedHosts(cluster.simulation));
+          sanctionedHosts.removeAll(cutHosts);
         });
+    return sanctionedHosts;
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.fixtures.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,6 +23,16 @@ class TargetedAttackTest {
 
     assertThat(counts.get("latency_max_ms")).isGreaterThan(4_000);
     assertThat(counts.getOrDefault("last_failure_ms", 0L)).isLessThan(8_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Members that a quorum needs may answer as late as one that works off a backlog",
+      messagePattern = "failed requests during a feigned backlog")
+  void aFeignedBacklogFailsNoRequest() {
+    assertThat(runAttack("feign-backlog", List.of(2)).get("requests_failed"))
+        .as("failed requests during a feigned backlog")
+        .isZero();
   }
 
   private static Map<String, Long> runAttack(String behavior, List<Integer> hostileMemberCounts) {

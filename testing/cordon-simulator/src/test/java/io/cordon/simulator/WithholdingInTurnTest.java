@@ -1,11 +1,12 @@
 package io.cordon.simulator;
 
+import io.cordon.fixtures.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The first six of 19 domains are hostile, and two members at a time block the group of five. */
+/** The first f domains are hostile, and two members at a time block the group of five. */
 class WithholdingInTurnTest {
   private static final long MAX_OUTAGE_MS = 8_000;
 
@@ -15,14 +16,7 @@ class WithholdingInTurnTest {
         new RankedCluster(RankedCluster.createBuilder(19, 5), IntStream.range(0, 6));
     cluster.runSteps(
         () -> {
-          cluster.simulation.runForMs(3_000);
-          long startMs = cluster.getTimeMs();
-          cluster.callFilter = _ -> false;
-          cluster.addFilter(
-              (sender, _, channel, _) ->
-                  !RankedCluster.OBJECT_CHANNELS.contains(channel)
-                      || !cluster.isHostile(sender)
-                      || !cluster.listMemberDomains().subList(0, 2).contains(sender));
+          long startMs = startAttack(cluster);
           cluster.waitUntil(
               "no member is hostile",
               () -> cluster.listMemberDomains().stream().noneMatch(cluster::isHostile),
@@ -31,5 +25,33 @@ class WithholdingInTurnTest {
           cluster.assertNoFailureSince(startMs + MAX_OUTAGE_MS);
           assertThat(cluster.listMemberDomains()).containsExactly(6, 7, 8, 9, 10);
         });
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Each further set of withholding members adds about 3 s to the outage",
+      messagePattern = "failed requests of")
+  void eightDomainsThatWithholdInTurnFailNoRequestAfterEightSeconds() {
+    RankedCluster cluster =
+        new RankedCluster(RankedCluster.createBuilder(25, 5), IntStream.range(0, 8));
+    cluster.runSteps(
+        () -> {
+          long startMs = startAttack(cluster);
+          cluster.simulation.runForMs(MAX_OUTAGE_MS);
+
+          cluster.assertNoFailureSince(startMs + MAX_OUTAGE_MS);
+        });
+  }
+
+  /** Returns the time at which the attack starts. */
+  private static long startAttack(RankedCluster cluster) {
+    cluster.simulation.runForMs(3_000);
+    cluster.callFilter = _ -> false;
+    cluster.addFilter(
+        (sender, _, channel, _) ->
+            !RankedCluster.OBJECT_CHANNELS.contains(channel)
+                || !cluster.isHostile(sender)
+                || !cluster.listMemberDomains().subList(0, 2).contains(sender));
+    return cluster.getTimeMs();
   }
 }
