@@ -1,8 +1,7 @@
 package io.cordon.backup;
 
-import java.util.ArrayList;
-import io.cordon.client.changefeed.ObjectCursor;
 import io.cordon.api.Service;
+import io.cordon.client.changefeed.ObjectCursor;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ChangeReplayer;
 import io.cordon.manager.ServiceCatalog;
@@ -21,6 +20,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -252,7 +252,8 @@ public final class ArchiveReplay implements RestoreSource {
             block,
             services.computeIfAbsent(
                 block.getService(),
-                version -> CertifiedSnapshot.loadService(version, catalog).getService()), catalog);
+                version -> CertifiedSnapshot.loadService(version, catalog).getService()),
+            catalog);
         height = block.getHeight();
         pendingCount += block.getChangesCount();
         if (pendingCount >= CHANGES_PER_COMMIT) {

@@ -223,7 +223,10 @@ class BackupIT {
     assertThat(
             runCommand(
                     "restore cluster --genesis %s --backup %s --archive %s" + SHAPE,
-                    cluster.genesis, laterBackup, archive, directory.resolve("revived"))
+                    cluster.genesis,
+                    laterBackup,
+                    archive,
+                    directory.resolve("revived"))
                 .assertExitCode(2)
                 .error())
         .contains("ends before the backup");

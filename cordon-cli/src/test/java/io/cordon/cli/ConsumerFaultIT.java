@@ -72,7 +72,8 @@ class ConsumerFaultIT {
 
   @Test
   @ExpectedFailure(
-      reason = "The command stores its cursor before the reader of its pipe has processed the lines",
+      reason =
+          "The command stores its cursor before the reader of its pipe has processed the lines",
       messagePattern = "lines after the reader failed")
   void theLinesOfAReaderThatFailsAfterTheCommandAreRepeated() throws Exception {
     Path cursor = createCursor();

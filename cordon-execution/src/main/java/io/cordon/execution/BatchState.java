@@ -46,7 +46,9 @@ final class BatchState {
     return state;
   }
 
-  /** Returns a view of a replay's state, whose own writes take effect with {@link #mergeOverlay}. */
+  /**
+   * Returns a view of a replay's state, whose own writes take effect with {@link #mergeOverlay}.
+   */
   BatchState createOverlay() {
     BatchState overlay = createForReplay(startState);
     overlay.parentWrites = writes;

@@ -56,7 +56,8 @@ public final class ChangeReplayer {
    * @param legacyServices finds that code under the rules of release 0.4.0
    * @throws InvalidMessageException unless the execution gives the same block
    */
-  public void replayBlock(ChangeBlock block, Service service, ServiceResolver legacyServices) throws InvalidMessageException {
+  public void replayBlock(ChangeBlock block, Service service, ServiceResolver legacyServices)
+      throws InvalidMessageException {
     Attempt attempt = executeBlock(block, service);
     if (attempt.differsFrom(block)) {
       attempt = findLegacyAttempt(block, legacyServices).orElse(attempt);
@@ -87,7 +88,8 @@ public final class ChangeReplayer {
     RuleSet rules =
         RuleSet.selectRules(version, OrderEntry.newBuilder().setRecordsChanges(true).build());
     if (rules == RuleSet.CURRENT
-        || !(legacyServices.findLegacyService(version, rules).orElse(null) instanceof Service service)) {
+        || !(legacyServices.findLegacyService(version, rules).orElse(null)
+            instanceof Service service)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -138,6 +140,7 @@ public final class ChangeReplayer {
             KeyHash.hashRequestKey(request.getClient(), request.getRequestId()), storedResult);
       }
     }
-    return new Attempt(overlay, recorder.finishBlock(entry, block.getService(), block.getHorizonMs()));
+    return new Attempt(
+        overlay, recorder.finishBlock(entry, block.getService(), block.getHorizonMs()));
   }
 }

@@ -38,7 +38,10 @@ public final class LegacyReplay<T> {
   private final Predicate<T> contradictsSignature;
   private int totalCallCount;
 
-  /** {@code execution} executes the height from its start state, with the given service, in at most {@code callCount} calls. {@code signedContent} extracts what a signature covers. */
+  /**
+   * {@code execution} executes the height from its start state, with the given service, in at most
+   * {@code callCount} calls. {@code signedContent} extracts what a signature covers.
+   */
   public LegacyReplay(
       Service service,
       int containmentVersion,
@@ -79,8 +82,7 @@ public final class LegacyReplay<T> {
   }
 
   /** The JVM can have optimized or deoptimized the hash before any call that it changes. */
-  private T optimizeStringHash(
-      T throwingReplay, Variant throwing, Variant optimized) {
+  private T optimizeStringHash(T throwingReplay, Variant throwing, Variant optimized) {
     T executed = executeVariants(_ -> optimized);
     if (signedContent.apply(executed).equals(signedContent.apply(throwingReplay))) {
       return executed;

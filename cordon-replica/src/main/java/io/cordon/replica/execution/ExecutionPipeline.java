@@ -75,7 +75,12 @@ public final class ExecutionPipeline {
       }
       int containmentVersion = input.clients().getConfig().getService().getContainmentVersion();
       return new LegacyReplay<ExecutedBatch>(
-              service, containmentVersion, executed.results().size(), variant -> executeOnce(state, variant), ExecutedBatch::header, replay -> needsRetry.test(replay.header()))
+              service,
+              containmentVersion,
+              executed.results().size(),
+              variant -> executeOnce(state, variant),
+              ExecutedBatch::header,
+              replay -> needsRetry.test(replay.header()))
           .findSignedExecution(executed);
     }
 

@@ -1,8 +1,8 @@
 package io.cordon.simulator;
 
-import io.cordon.fixtures.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
