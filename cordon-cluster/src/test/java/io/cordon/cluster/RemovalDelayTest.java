@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
@@ -9,6 +10,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Four members and five learners in 13 domains of two hosts: a write needs six holders. */
@@ -90,6 +92,63 @@ class RemovalDelayTest {
   }
 
   @Test
+  void aCrashOfAnotherHolderStopsTheObjectOnlyBriefly() {
+    driver = LogDriver.startGroup(4, 2, 4);
+    List<Member> runningMembers = driver.getMembers(0).subList(0, 3);
+    driver.orderBatch(0);
+    driver.runFor(300);
+    driver.stallingDomains.add(driver.getMembers(0).getLast().getDomain());
+    assertThat(isOrdered(voteForBatch(runningMembers))).isTrue();
+    submitChange(createRemoval(runningMembers.getFirst()));
+
+    Batch blockedBatch = voteForBatch(runningMembers);
+    driver.runUntil(() -> isOrdered(blockedBatch), 1_500);
+    driver.runFor(1_000);
+
+    assertThat(isOrdered(voteForBatch(runningMembers))).isTrue();
+    assertThat(isActive(runningMembers.getFirst())).isTrue();
+  }
+
+  @Test
+  void aWriteThatNeededTheDepartingHostDelaysTheRemovalUntilOthersHoldIt() {
+    orderBatchWithTwoLearners();
+    Member departingMember = driver.getMembers(0).getFirst();
+    submitChange(createRemoval(departingMember));
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isFalse();
+    driver.runFor(1_500);
+    assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
+    driver.runFor(2_000);
+    assertThat(isActive(departingMember)).isTrue();
+
+    driver.joinFilter = _ -> true;
+    driver.runUntil(() -> !isActive(departingMember), 2_000);
+  }
+
+  @Test
+  void aReadyObjectThatNeedsTheDepartingHostAgainIsNoLongerReady() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(4, 2).setObjects(2, 4));
+    driver.runFor(5_000);
+    List<Member> members = driver.getMembers(0);
+    int crashedDomain = members.getLast().getDomain();
+    driver.orderBatch(0);
+    driver.runFor(2_000);
+    driver.stallingDomains.add(crashedDomain);
+    driver.orderBatch(1);
+    submitChange(createRemoval(members.getFirst()));
+    Batch blockedBatch = voteForBatch(members.subList(0, 3));
+    driver.runUntil(() -> isOrdered(blockedBatch), 1_500);
+
+    // The returning domain reports only object 1.
+    driver.stallingDomains.clear();
+    driver.replicaLagMs = member -> member.equals(members.getLast()) ? 10_000 : 0;
+    driver.runFor(1_000);
+    assertThat(isActive(members.getFirst())).isTrue();
+
+    driver.replicaLagMs = _ -> 0;
+    driver.runUntil(() -> !isActive(members.getFirst()), 1_000);
+  }
+
+  @Test
   void aRemovalThatExpiresWhileItWaitsIsNotApplied() {
     orderBatchWithTwoLearners();
     submitChange(createRemoval(departing).setExpiryMs(driver.logTimeMs + 2_000));
@@ -110,11 +169,19 @@ class RemovalDelayTest {
   }
 
   private boolean tryOrderBatch(List<Member> otherVoters) {
+    return isOrdered(
+        voteForBatch(Stream.concat(driver.getMembers(0).stream(), otherVoters.stream()).toList()));
+  }
+
+  private Batch voteForBatch(List<Member> voters) {
     Batch batch = driver.createBatch(0, driver.getMembers(0).getFirst());
     driver.submitsEndorsements = false;
-    driver.addVotes(batch, driver.getMembers(0));
-    driver.addVotes(batch, otherVoters);
+    driver.addVotes(batch, voters);
     driver.applyCommit();
+    return batch;
+  }
+
+  private boolean isOrdered(Batch batch) {
     return driver.entries.stream()
         .anyMatch(entry -> entry.getBatchDigest().equals(MessageDigests.hashBatch(batch)));
   }

@@ -65,7 +65,8 @@ record RemovalDelay(ClusterState state) {
 
   void clearRemoval() {
     state.operators.clearPendingRemoval();
-    state.groups.forEach(group -> group.placement.clearRemovalState().clearRemovalHeight());
+    state.groups.forEach(
+        group -> group.placement.clearRemovalState().clearRemovalHeight().clearFenceSuspensionMs());
   }
 
   private void startRemoval(OperatorChange change) throws InvalidMessageException {

@@ -23,7 +23,7 @@ record BatchHolders(ClusterState state) {
     domains.or(voters.storageDomains);
     for (MemberState member : group.members) {
       if ((member.voterMask & voterMask) != 0
-          && !DepartingHosts.isFencedHost(state, group, member.host)) {
+          && !DepartingHosts.isFencedVoter(state, group, member.host)) {
         domains.set(member.domain);
       }
     }

@@ -208,7 +208,7 @@ public final class Ordering {
     } else {
       int host = group.getCandidateHost(block.domain());
       suspicion.recordLearnerHeard(block, host);
-      if (DepartingHosts.isFencedHost(state, group, host)) {
+      if (DepartingHosts.isFencedVoter(state, group, host)) {
         return;
       }
       voters.storageDomains.set(block.domain());
@@ -267,6 +267,7 @@ public final class Ordering {
               .setBatchKib(key.batchKib())
               .setAuthenticated(isAuthenticated(group, voterCount, key.expiryMs())),
           voterMask);
+      DepartingHosts.recordOrderedBatch(state, group);
       return;
     }
     group.tallies.addVotes(key, voters.voterMask, voters.proposerMask, commitIndex);
@@ -276,6 +277,7 @@ public final class Ordering {
       group.tallies.addStorageVotes(key, voters.storageDomains);
     }
     if (hasQuorum && !stored && group.tallies.isWaitOver(key, commitIndex)) {
+      DepartingHosts.recordBlockedBatch(state, group);
       state
           .changes
           .getGroupUpdate(group)
