@@ -82,9 +82,15 @@ final class HistoryStore {
                 .count();
   }
 
-  /** Stores a peer's records, which must descend from the end of the gap. */
+  /**
+   * Stores a peer's records, which must descend from the end of the gap. Ignores those above it,
+   * because several hosts can answer one gap.
+   */
   void fillGap(List<LinkedRecord> records) throws InvalidMessageException {
     for (LinkedRecord linked : records) {
+      if (linked.getRecord().getSequence() >= completeFrom) {
+        continue;
+      }
       if (linked.getRecord().getSequence() != completeFrom - 1
           || linked.getPreviousDigest().size() != gapDigest.size()
           || !MessageDigests.extendHistory(linked.getPreviousDigest(), linked.getRecord())

@@ -48,6 +48,17 @@ class HistoryStoreTest {
   }
 
   @Test
+  void aRepeatedOrOverlappingReplyIsValid() throws InvalidMessageException {
+    List<LinkedRecord> page = complete.readPage(6, -1);
+    laggingStore.fillGap(page.subList(0, 2));
+    laggingStore.fillGap(page.subList(0, 2));
+    laggingStore.fillGap(page);
+    laggingStore.fillGap(page);
+
+    assertThat(laggingStore.readPage(0, 1)).isEqualTo(complete.readPage(0, 1));
+  }
+
+  @Test
   void forgedRecordIsRejectedAndNotStored() {
     LinkedRecord.Builder forged = complete.readPage(6, -1).getFirst().toBuilder();
     forged.getRecordBuilder().setLogTimeMs(1);
