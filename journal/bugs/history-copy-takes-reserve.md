@@ -11,3 +11,5 @@
 **Test.** `ChangeHistoryStatusTest.copyingLeavesTheDiskReserveFreeAndContinuesWhenThereIsSpace`.
 
 **Cost.** Such a host keeps reporting an incomplete history until it gets space.
+
+**On real processes.** Another model found the same bug there, at 30376117. Two hosts of four domains crashed, and their copies went to standbys whose disks were 82% full. Those copied the history until no byte was free, and the log stalled. At 4918e59a the same script, run once, left 14 MiB of 42 MiB free on both, and the cluster served.

@@ -1,5 +1,6 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.execution.ExecutionPipeline;
@@ -20,11 +21,22 @@ final class ChangeSources {
         object -> replicas.getCopies(object).stream().anyMatch(ChangeSources::isBehind));
   }
 
-  /** Returns the fields of the copy's status that describe its history. */
-  static ReplicaStatus getStatus(Replica copy) {
-    return needsHistory(copy)
-        ? copy.changes.getStatus(copy.role.getObject(), copy.execution)
-        : ReplicaStatus.getDefaultInstance();
+  /**
+   * Returns the fields of the copy's status that describe its history. A download precedes the
+   * copying of the history, so its chunks count as progress of that. Without a quorum it may have
+   * no source, and the removal of a lost object's hosts must not await it.
+   */
+  static ReplicaStatus getStatus(ReplicaContext context, Replica copy) {
+    int object = copy.role.getObject();
+    if (!needsHistory(copy)
+        && !(RetirementPolicy.isActive(copy)
+            && Views.hasQuorum(context.clusterState.getGroup(object).getView()))) {
+      return ReplicaStatus.getDefaultInstance();
+    }
+    ReplicaStatus status = copy.changes.getStatus(object, copy.execution);
+    return status.toBuilder()
+        .setMissingChangeMs(status.getMissingChangeMs() + copy.loader.getReceivedChunkCount())
+        .build();
   }
 
   private static Map<Integer, ExecutionPipeline> selectActiveCopies(List<Replica> copies) {

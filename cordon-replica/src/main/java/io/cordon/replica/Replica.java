@@ -368,7 +368,7 @@ final class Replica implements ExecutionPipeline.Listener {
   }
 
   ReplicaStatus getStatus() {
-    return ChangeSources.getStatus(this).toBuilder()
+    return ChangeSources.getStatus(context, this).toBuilder()
         .setObject(role.getObject())
         .setReplicaId(role.getReplicaId())
         .setPhase(getPhase().getLabel())

@@ -150,6 +150,11 @@ public final class BaseStateLoader {
     return retryCount > 1 && dataState != DataState.LOADED;
   }
 
+  /** Returns the number of chunks that the current download has received. */
+  public long getReceivedChunkCount() {
+    return download == null ? 0 : download.getReceivedChunkCount();
+  }
+
   public boolean isDownloadStalled() {
     return download != null && download.isStalled();
   }

@@ -136,6 +136,7 @@ final class StateDownload {
   private long expectedBytes;
   private int periodTicks;
   private int periodChunkCount;
+  private long receivedChunkCount;
   private int periodRequestCount;
 
   /** Whether the pacer has refused a request since {@link #periodTicks} was 0. */
@@ -259,6 +260,10 @@ final class StateDownload {
     return expectedBytes;
   }
 
+  long getReceivedChunkCount() {
+    return receivedChunkCount;
+  }
+
   /** Returns whether no chunk has arrived since the start of the last complete period. */
   boolean isStalled() {
     return stalledPeriodCount > 0 && periodChunkCount == 0;
@@ -370,6 +375,7 @@ final class StateDownload {
     source.refusalCount = 0;
     if (isMissing(index)) {
       periodChunkCount++;
+      receivedChunkCount++;
       context.transferPacer.recordChunk(Priority.getPriority(role), getPrecedence());
       context.metrics.transferredBytes.accept(bytes.size());
       writer.get().accept(source);
