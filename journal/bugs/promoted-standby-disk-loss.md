@@ -10,3 +10,11 @@ validator could feed it one from before a promotion that it has forgotten. Flags
 **Cost.** The rule reads the wall clock. A clock that is behind, together with such a lagging feed, makes the loss an undetected rollback.
 
 **Test.** `StandbyPromotionTest` fails without the fix. Both reproduction scripts pass at 047a94e0.
+
+## A clock that was ahead at the start
+
+**Found by** a model, reading. The host kept the wall time of its start, so after a correction of its clock `disk_lost` stayed until log time reached that value. Its promotion then stalled the log while one domain of four was down.
+
+**Fix.** The start is the current wall time minus the monotonic uptime. While the clock stays ahead, `prepare` and `submit` [count the host as down](unwritable-standby-stalls-log.md) if it would become a standby.
+
+**Test.** `StandbyPromotionTest.aClockThatWasAheadAtTheStartDoesNotKeepTheDiskLoss` fails without the fix.

@@ -233,6 +233,7 @@ public final class Node implements EventHandler {
             .setCommitIndex(Math.max(0, clusterState.getCommitIndex()))
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setClockOffsetMs(clockMonitor.getOffsetMs())
+            .setPromotionUnsafe(!replicas.findDiskShortage().isEmpty())
             .setDrainNonce(drain.getNonce())
             .setDiskUsedPercent(context.environment().getDiskUsedPercent())
             .setHeapUsedPercent(context.environment().getHeapUsedPercent())

@@ -46,6 +46,7 @@ import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import io.cordon.protocol.runtime.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -202,6 +203,12 @@ final class Standby implements LogApplication {
 
   void addStatus(HostStatus.Builder status) {
     ConsensusStatus logStatus = log.getStatus();
+    Storage storage = context.environment().getLogStorage();
+    status.setLogStorageFailed(
+        !storage.isWritable()
+            || storage.getSyncWaitMs()
+                >= context.cluster().getParameters().getSuspicionTimeoutMs());
+    status.setPromotionUnsafe(status.getPromotionUnsafe() || log.isDiskLost());
     if (isListed()) {
       status.setStandby(true).setValidator(validator).setRound(logStatus.round());
       status.setRecovered(logStatus.role() != ConsensusStatus.Role.RECOVERING);

@@ -33,7 +33,7 @@ final class WriteAheadLog implements Storage, Closeable {
    */
   record Context(DiskFile.Opener opener, Executor eventLoop, Metrics metrics) {}
 
-  private record SyncCall(long sequence, Runnable callback) {}
+  private record SyncCall(long sequence, long startNs, Runnable callback) {}
 
   private interface BackgroundLoop {
     void runUntilClosed() throws IOException, InterruptedException;
@@ -139,12 +139,19 @@ final class WriteAheadLog implements Storage, Closeable {
 
   @Override
   public void sync(Runnable callback) {
-    syncCalls.add(new SyncCall(queue.getQueuedSequence(), callback));
+    syncCalls.add(new SyncCall(queue.getQueuedSequence(), System.nanoTime(), callback));
     // The writer starts after the events that are ready now, so that their writes share the group.
     if (!syncRequestScheduled) {
       syncRequestScheduled = true;
       context.eventLoop().execute(this::requestSync);
     }
+  }
+
+  @Override
+  public long getSyncWaitMs() {
+    return syncCalls.peek() instanceof SyncCall oldest
+        ? (System.nanoTime() - oldest.startNs()) / 1_000_000
+        : 0;
   }
 
   @Override

@@ -140,6 +140,11 @@ public final class ConsensusLog {
     failover.acceptor.recordObserverRole(logTimeMs);
   }
 
+  /** Returns whether an election would count this host as a standby that has lost its disk. */
+  public boolean isDiskLost() {
+    return failover.acceptor.isDiskLost();
+  }
+
   public BlockForecast forecastBlocks() {
     Validator validator = failover.getValidator();
     return validator == null ? BlockForecast.IDLE : validator.forecastBlocks();

@@ -42,7 +42,6 @@ public final class Acceptor {
   private final Runnable onDurable;
   private final long incarnation;
   private final long startMs;
-  private final long startWallTimeMs;
   private int pendingSyncCount;
   private int stuckTickCount;
   private long tickCount;
@@ -63,7 +62,6 @@ public final class Acceptor {
     this.onDurable = onDurable;
     this.incarnation = environment.getRandom().nextLong();
     this.startMs = environment.getMonotonicTimeMs();
-    this.startWallTimeMs = environment.getWallTimeMs();
     ByteString record = storage.get(RECORD_KEY);
     this.state =
         record == null
@@ -102,7 +100,9 @@ public final class Acceptor {
    * because it can come from a host that has missed this one's promotion.
    */
   public void recordObserverRole(long logTimeMs) {
-    if (logTimeMs >= startWallTimeMs) {
+    // The wall clock can have been corrected since the start.
+    long uptimeMs = environment.getMonotonicTimeMs() - startMs;
+    if (logTimeMs >= environment.getWallTimeMs() - uptimeMs) {
       clearDiskLost();
     }
   }
@@ -205,6 +205,10 @@ public final class Acceptor {
 
   public boolean isRecovered() {
     return recovered;
+  }
+
+  public boolean isDiskLost() {
+    return state.getDiskLost();
   }
 
   boolean hasPendingOffer() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Refuses the removal of a running copy while too few other members answer. The log counts a dead
@@ -54,7 +55,8 @@ public final class RunningCopyChecks {
 
   /**
    * In a grace period the log counts a host as up although it has not started. So this repeats the
-   * log's checks, with the silent hosts of each changed list of standbys as down.
+   * log's checks, with the silent hosts of each changed list of standbys as down. So are planned
+   * standbys whose disks are unusable, because they still send heartbeats.
    */
   private static void validateNewStandbys(
       ChangeContext context,
@@ -69,10 +71,37 @@ public final class RunningCopyChecks {
             .flatMap(domain -> planned.getStandbys(domain).stream())
             .filter(host -> current.isKnownHost(host) && !statuses.containsKey(host))
             .toList();
+    validateWithDownHosts(context, change, silentHosts);
+
+    List<Integer> unusableHosts =
+        planned.getActiveDomains().stream()
+            .flatMap(domain -> planned.getStandbys(domain).stream())
+            .filter(
+                host ->
+                    statuses.get(host) instanceof HostStatus status
+                        && (status.getLogStorageFailed()
+                            || (status.getPromotionUnsafe() && !current.isStandby(host))))
+            .toList();
+    try {
+      validateWithDownHosts(
+          context, change, Stream.concat(silentHosts.stream(), unusableHosts.stream()).toList());
+    } catch (InvalidMessageException e) {
+      throw new InvalidMessageException(
+          "%s; these standbys count as down, because their disks are full, failing or just replaced: %s",
+          String.valueOf(e.getMessage()),
+          unusableHosts.stream()
+              .map(host -> planned.getHost(host).getName())
+              .collect(Collectors.joining(" ")));
+    }
+  }
+
+  private static void validateWithDownHosts(
+      ChangeContext context, OperatorChange change, List<Integer> downHosts)
+      throws InvalidMessageException {
     new ChangeContext(
             context.parameters(),
-            current,
-            context.globalState().toBuilder().addAllDownHosts(silentHosts).build(),
+            context.roster(),
+            context.globalState().toBuilder().addAllDownHosts(downHosts).build(),
             context.clients(),
             context.objects(),
             context.runningDomains(),

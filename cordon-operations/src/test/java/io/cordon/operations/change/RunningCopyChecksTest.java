@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The view lists four members, and the change removes the host of the first. */
 class RunningCopyChecksTest {
@@ -107,6 +109,38 @@ class RunningCopyChecksTest {
     }
 
     assertThatThrownBy(this::validateChange).hasMessageStartingWith("the log would need 3 of 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostsWithUnusableDisksBecomeTheStandbysOfOnlyFDomains(boolean hasFailed) {
+    change.clear();
+    HostStatus status =
+        HostStatus.newBuilder()
+            .setLogStorageFailed(hasFailed)
+            .setPromotionUnsafe(!hasFailed)
+            .build();
+    for (int domain = 0; domain < 2; domain++) {
+      assertThatCode(this::validateChange).doesNotThrowAnyException();
+      int host = roster.getActiveHosts(domain).getLast();
+      statuses.put(host, status);
+      change
+          .addActionsBuilder()
+          .getSetStandbysBuilder()
+          .setDomain(roster.getDomain(domain).getName())
+          .addHosts(roster.getHost(host).getName());
+    }
+
+    assertThatThrownBy(this::validateChange)
+        .hasMessageStartingWith("the log would need 3 of 4")
+        .hasMessageEndingWith(roster.getHost(roster.getActiveHosts(1).getLast()).getName());
+  }
+
+  @Test
+  void currentStandbysThatAreShortOfSpaceBlockNoChange() {
+    statuses.replaceAll((_, status) -> status.toBuilder().setPromotionUnsafe(true).build());
+
+    assertThatCode(this::validateChange).doesNotThrowAnyException();
   }
 
   @Test

@@ -55,6 +55,9 @@ public interface Storage {
    */
   void sync(Runnable callback);
 
+  /** Returns for how long the oldest pending {@link #sync} has waited, or 0 if none is pending. */
+  long getSyncWaitMs();
+
   /**
    * Returns false while the disk is full or the unsynced writes exceed their limit. Writes are
    * still queued then, so callers must stop accepting work that causes them.
