@@ -58,13 +58,7 @@ class ChangeHistoryStatusTest {
     SimulatedHost host = harness.getHost(HOST);
     host.eraseDisk();
     harness.removeMember(HOST);
-    String payload = "x".repeat(16_000);
-    for (int batch = 0; batch < 160; batch++) {
-      IntStream.range(0, 10)
-          .mapToObj(_ -> harness.sendRequest(0, harness.createRequest(0, 0, payload)))
-          .toList()
-          .forEach(harness::waitForCount);
-    }
+    writeLargeBlocks(/* batchCount= */ 160);
     harness.runLoad(0, 10_000);
     assertThat(harness.getMetric(0, "change_file_bytes")).isGreaterThan(SMALL_DISK_BYTES);
 
@@ -103,6 +97,64 @@ class ChangeHistoryStatusTest {
     assertThat(harness.getStatus(HOST).getChangeHistory())
         .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
     assertThat(sequences).containsAll(LongStream.rangeClosed(1, 64).boxed().toList());
+  }
+
+  @Test
+  void theSearchOfAGapContinuesDuringAnAudit() {
+    harness.group.recordsChanges = true;
+    harness.getHost(HOST).eraseDisk();
+    harness.removeMember(HOST);
+    writeLargeBlocks(/* batchCount= */ 60);
+    harness.runLoad(0, 3_000);
+    // Only host 0 has block 1, and it does not answer.
+    SimulatedNetwork.Filter gapFilter = createGapFilter(1, new TreeSet<>());
+    List<Long> requestTimesMs = new ArrayList<>();
+    SimulatedNetwork.Filter filter =
+        (from, to, channel, frame) -> {
+          if (from == HOST
+              && to == 0
+              && channel == Channel.TRANSFER
+              && Messages.parseTrusted(TransferMessage.parser(), frame).getChangeRequestsCount()
+                  > 0) {
+            requestTimesMs.add(harness.cluster.getScheduler().getTimeMs());
+            return false;
+          }
+          return gapFilter.acceptMessage(from, to, channel, frame);
+        };
+    harness.cluster.getNetwork().addFilter(filter);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.waitUntil(
+        () ->
+            harness.getReplicas(HOST).getStatuses().stream()
+                .anyMatch(
+                    copy ->
+                        copy.getChangeHistory()
+                            == ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE),
+        120_000);
+    requestTimesMs.clear();
+    harness.cluster.runForMs(750_000);
+
+    assertThat(
+            IntStream.range(1, requestTimesMs.size())
+                .mapToLong(index -> requestTimesMs.get(index) - requestTimesMs.get(index - 1))
+                .max()
+                .orElseThrow())
+        .as("longest interval between requests to the only source")
+        .isLessThan(25_000);
+    harness.cluster.getNetwork().removeFilter(filter);
+    harness.waitUntil(this::isHistoryComplete, 25_000);
+  }
+
+  private void writeLargeBlocks(int batchCount) {
+    String payload = "x".repeat(16_000);
+    for (int batch = 0; batch < batchCount; batch++) {
+      IntStream.range(0, 10)
+          .mapToObj(_ -> harness.sendRequest(0, harness.createRequest(0, 0, payload)))
+          .toList()
+          .forEach(harness::waitForCount);
+    }
   }
 
   /** No source has block {@code gapSequence}. The delivered ones are added to {@code sequences}. */

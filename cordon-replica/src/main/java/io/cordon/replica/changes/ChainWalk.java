@@ -32,6 +32,14 @@ final class ChainWalk {
   /** Non-null while the host lacks the block at the position. */
   @Nullable BlockSearch search;
 
+  /** The search of the gap, while an audit has its turn. */
+  @Nullable BlockSearch pausedSearch;
+
+  long nextSearchMs;
+
+  /** The position of that audit, while the search has its turn. Null before the head. */
+  @Nullable Position auditPosition;
+
   /** The last block that no host has supplied, or null. */
   @Nullable Position gap;
 
@@ -67,6 +75,29 @@ final class ChainWalk {
     }
     segmentStart = new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0));
     return segmentStart;
+  }
+
+  /** Gives the turn to an audit until {@code endMs}. */
+  void pauseSearch(long endMs) {
+    pausedSearch = search;
+    nextSearchMs = endMs;
+    search = null;
+    position = auditPosition;
+  }
+
+  void resumeSearchIfDue(long nowMs) {
+    if (pausedSearch != null && nowMs >= nextSearchMs && !reading) {
+      search = pausedSearch;
+      pausedSearch = null;
+      auditPosition = position;
+      position = gap;
+    }
+  }
+
+  /** Ends the alternation of an audit and the search of the gap. */
+  void clearPausedWork() {
+    pausedSearch = null;
+    auditPosition = null;
   }
 
   void addLinkTargets(ChangeBlock block) {

@@ -43,7 +43,6 @@ final class ChangeBackfill {
   private static final long SLOW_REPLY_MS = 250;
   private static final long RETRY_DELAY_MS = 2_000;
   private static final long GAP_RETRY_DELAY_MS = 10_000;
-  private static final long MAX_GAP_SEARCH_MS = 3_600_000;
   private static final long PASS_INTERVAL_MS = 600_000;
   private static final long AUDIT_READ_INTERVAL_MS = 1_000;
   private static final int MAX_OPEN_READS = 16;
@@ -185,6 +184,7 @@ final class ChangeBackfill {
 
   private boolean tryStartRead(ChainWalk walk) {
     long nowMs = context.getNowMs();
+    walk.resumeSearchIfDue(nowMs);
     boolean isAudit = walk.checked && walk.search == null;
     if (walk.reading
         || nowMs < walk.nextReadMs
@@ -259,6 +259,7 @@ final class ChangeBackfill {
               context.localHost,
               context.getNowMs());
       walk.checked &= position.equals(walk.gap);
+      walk.clearPausedWork();
     }
     walk.search.startRound(lacksBlock);
   }
@@ -308,10 +309,9 @@ final class ChangeBackfill {
       skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
     } else if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
       endPass(walk);
-    } else if (walk.checked && nowMs - search.startTimeMs >= MAX_GAP_SEARCH_MS) {
-      // An audit of the later blocks leads to the gap again.
-      walk.position = null;
-      walk.search = null;
+    } else if (walk.checked && nowMs - search.startTimeMs >= PASS_INTERVAL_MS) {
+      // An audit of the later blocks can take a day, so it runs between the search's rounds.
+      walk.pauseSearch(nowMs + GAP_RETRY_DELAY_MS);
     } else {
       walk.nextReadMs = nowMs + (walk.checked ? GAP_RETRY_DELAY_MS : RETRY_DELAY_MS);
     }
@@ -366,6 +366,7 @@ final class ChangeBackfill {
   }
 
   private void endPass(ChainWalk walk) {
+    walk.clearPausedWork();
     walk.position = null;
     walk.search = null;
     walk.nextReadMs = context.getNowMs() + PASS_INTERVAL_MS;
