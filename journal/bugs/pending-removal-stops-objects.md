@@ -18,3 +18,5 @@
 **Cost.** The object still stops for 1 s. One field in `PlacementRecord`, of protocol version 5. Each ordered batch reads its group's removal state once more.
 
 **Tests.** In `RemovalDelayTest`, these fail without the fix: `aCrashOfAnotherHolderStopsTheObjectOnlyBriefly`, `aWriteThatNeededTheDepartingHostDelaysTheRemovalUntilOthersHoldIt` and `aReadyObjectThatNeedsTheDepartingHostAgainIsNoLongerReady`.
+
+**Rerun.** With the fix, the tester's script with default timeouts had a longest time without a receipt of 2.1 s, and none of 157 attempts failed. The removal was refused, as it must be.

@@ -18,3 +18,5 @@ The acceptor's count of stuck ticks would not do, because a host that is no stan
 **Cost.** None on the request path, but for one clock read in each `sync` call. The log itself does not make this check, and a stuck disk shows only once the host writes.
 
 **Tests.** `RunningCopyChecksTest.hostsWithUnusableDisksBecomeTheStandbysOfOnlyFDomains` fails without the fix. `StandbyPromotionTest.aHostReportsADiskWithWhichItCannotBeAStandby` has the flags.
+
+**Rerun.** With the fix, the tester's script gets a refusal that names both hosts.
