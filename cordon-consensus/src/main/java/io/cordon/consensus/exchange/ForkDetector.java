@@ -42,6 +42,7 @@ public final class ForkDetector {
 
   private static final class Conflict {
     private final long startMs;
+    private boolean claimed;
     private boolean attestersChecked;
     private boolean verified;
 
@@ -94,13 +95,15 @@ public final class ForkDetector {
 
   /** Returns whether the message has a position or an unverified state of another history. */
   public boolean isConflicting(ConsensusMessage message) {
+    return findContradictingManifest(message) != null || contradictsPosition(message.getProgress());
+  }
+
+  private boolean contradictsPosition(Progress other) {
     Committer committer = log.getCurrent().committer;
-    Progress other = message.getProgress();
-    return findContradictingManifest(message) != null
-        || committer
-            .getTimelines()
-            .contradictsPosition(
-                committer.getCommitIndex(), other.getCommitIndex(), other.getTimelineId());
+    return committer
+        .getTimelines()
+        .contradictsPosition(
+            committer.getCommitIndex(), other.getCommitIndex(), other.getTimelineId());
   }
 
   /** Handles a message for which {@link #isConflicting} holds, in place of its body. */
@@ -116,6 +119,9 @@ public final class ForkDetector {
           Channel.CONSENSUS,
           createReport(List.of(), selectChanges(log.getChain(), commonEpoch)));
     }
+    // A halting host forwards a manifest that it may have verified against an outdated membership.
+    conflict.claimed |=
+        !message.getHistoryConflict().getHalting() || contradictsPosition(message.getProgress());
     if (message.getHistoryConflict().getFeedConflict()) {
       recordFeedConflict(domain);
     }
@@ -163,7 +169,8 @@ public final class ForkDetector {
     return log.getChain().getRoster().getActiveDomains().stream()
         .filter(
             domain ->
-                conflictsByDomain.containsKey(domain) || feedConflictEndTimesMs.containsKey(domain))
+                (conflictsByDomain.get(domain) instanceof Conflict conflict && conflict.claimed)
+                    || feedConflictEndTimesMs.containsKey(domain))
         .toList();
   }
 

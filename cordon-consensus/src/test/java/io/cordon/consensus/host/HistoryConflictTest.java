@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import io.cordon.consensus.commit.Timelines;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.SnapshotManifest;
@@ -171,6 +172,24 @@ final class HistoryConflictTest {
   void retiredKeysProveNoConflictInTheirEpoch() {
     removeLastTwoDomains();
     assertManifestRejected(/* certificateEpoch= */ 0, /* stateEpoch= */ 0, List.of(0, 5, 6));
+  }
+
+  /** Host 1 has missed the removal, accepts the forged manifest and forwards it as it halts. */
+  @Test
+  void aForwardedManifestOfRetiredKeysCountsAsNoConflictOfItsSender() {
+    removeLastTwoDomains();
+    ConsensusMessage.Builder message = ConsensusMessage.newBuilder();
+    attestManifest(addConflictingManifest(message), /* certificateEpoch= */ 0, List.of(0, 5, 6));
+    ByteString claim = message.build().toByteString();
+    message.getHistoryConflictBuilder().setHalting(true);
+
+    cluster.injectMessage(1, 3, Channel.CONSENSUS, message.build().toByteString());
+    for (int count = 0; count < 2; count++) {
+      cluster.injectMessage(0, 3, Channel.CONSENSUS, claim);
+      cluster.runForMs(1_000);
+    }
+
+    assertThat(cluster.getMetric(3, "consensus_conflicting_domains")).isOne();
   }
 
   /** Host 0 answers each request of the restarted host 3, and the other servers are silent. */
