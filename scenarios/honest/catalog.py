@@ -325,14 +325,16 @@ SCENARIOS = {
             partial(c.check_flat_usage, field="live_heap_bytes", state_factor=2, limit_mib=8),
             partial(c.check_flat_usage, field="rss_bytes", state_factor=2, limit_mib=64),
             partial(c.check_flat_usage, field="disk_bytes", state_factor=2, limit_mib=64),
+            partial(c.check_flat_descriptors, limit=32),
         ],
     ),
 }
 # At ten times the rate the stores fill enough segments for their compaction to run many times.
 # A larger young generation would not be touched completely between two samples' collections.
+# The disks follow the sizing rule of docs/deployment.md, for states of 30 MiB.
 SCENARIOS["soak-compaction"] = replace(
     SCENARIOS["soak"],
     hosts_per_domain=1,
     rate=600,
-    options=SCENARIOS["soak"].options + " --manager-jvm-option=-Xmn512m",
+    options=SCENARIOS["soak"].options + " --manager-jvm-option=-Xmn512m --disk-mib 344",
 )

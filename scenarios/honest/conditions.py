@@ -1,6 +1,7 @@
 """Each condition returns whether it holds, and the measurement that decided it."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from itertools import pairwise
 from statistics import linear_regression, median
 
@@ -267,8 +268,8 @@ def check_overload_latency(result: RunResult, start_ms: int, end_ms: int) -> Ver
     )
 
 
-def check_flat_usage(result: RunResult, field: str, state_factor: int, limit_mib: int) -> Verdict:
-    """Fits field, less state_factor times the stored state, for each process that never restarted.
+def measure_growth(result: RunResult, get_value: Callable[[JsonObject], float]) -> list[float]:
+    """Fits the value of the samples, for each process that never restarted.
 
     The first third of the run is left out, because caches and log segments fill in it.
     """
@@ -277,19 +278,29 @@ def check_flat_usage(result: RunResult, field: str, state_factor: int, limit_mib
     points_by_process = defaultdict(list)
     for sample in samples:
         if sample["second"] >= end_second / 3:
-            overhead_mib = (sample[field] - state_factor * sample["state_bytes"]) / MIB
             points_by_process[sample["host"], sample["pid"]].append(
-                (sample["second"], overhead_mib)
+                (sample["second"], get_value(sample))
             )
-    growth_mib = [
+    return sorted(
         round(
             linear_regression(*zip(*points, strict=True)).slope * (points[-1][0] - points[0][0]), 1
         )
         for points in points_by_process.values()
         if points[-1][0] - points[0][0] >= end_second / 2
-    ]
+    )
+
+
+def check_flat_usage(result: RunResult, field: str, state_factor: int, limit_mib: int) -> Verdict:
+    """Limits the growth of field, less state_factor times the stored state."""
+    growth_mib = measure_growth(
+        result, lambda sample: (sample[field] - state_factor * sample["state_bytes"]) / MIB
+    )
     return (
         bool(growth_mib) and max(growth_mib) <= limit_mib,
-        f"growth of {field} beyond the stored state, in MiB (limit {limit_mib}):"
-        f" {sorted(growth_mib)}",
+        f"growth of {field} beyond the stored state, in MiB (limit {limit_mib}): {growth_mib}",
     )
+
+
+def check_flat_descriptors(result: RunResult, limit: int) -> Verdict:
+    growth = measure_growth(result, lambda sample: sample["descriptor_count"])
+    return bool(growth) and max(growth) <= limit, f"growth of descriptors (limit {limit}): {growth}"

@@ -22,7 +22,7 @@ final class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (NetworkNamespace.isNeeded(options.readFaults()) && !NetworkNamespace.isPrivate()) {
+    if (NetworkNamespace.isNeeded(options) && !NetworkNamespace.isPrivate()) {
       output.printProgress("running in a private network and mount namespace");
       return NetworkNamespace.runInNamespace(
           TestkitCommand.class, command.root().commandLine().getParseResult().originalArgs());

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   private record Event(double atMs, Fault fault, boolean isEnd) {}
 
+  private static final long DEFAULT_DISK_BYTES = 1L << 30;
+
   private final ClusterProcesses cluster;
   private final List<Fault> faults;
   private final @Nullable PacketFilter filter;
@@ -30,6 +32,8 @@ final class FaultInjector {
   private final SplittableRandom random = new SplittableRandom(0);
   private long maxImpairedDomainCount;
   private long lastEventNs;
+  private long diskBytes;
+  private Iterable<LocalHost> mountedHosts = List.of();
 
   FaultInjector(
       ClusterProcesses cluster,
@@ -44,15 +48,23 @@ final class FaultInjector {
     this.progress = progress;
   }
 
-  /** Gives each target of {@code fill_disk} its own file system. Call it before the hosts start. */
-  void prepareDisks() throws IOException, InterruptedException {
-    for (LocalHost host : listTargets(fault -> fault.action() == Fault.Action.FILL_DISK)) {
-      MemoryDisks.mountDisk(host.getDataDirectory());
+  /**
+   * Gives every host a file system of {@code diskMib}, or if that is 0, each target of {@code
+   * fill_disk} one of the default size. Call it before the hosts start.
+   */
+  void prepareDisks(int diskMib) throws IOException, InterruptedException {
+    diskBytes = diskMib > 0 ? (long) diskMib << 20 : DEFAULT_DISK_BYTES;
+    mountedHosts =
+        diskMib > 0
+            ? cluster.getHosts()
+            : listTargets(fault -> fault.action() == Fault.Action.FILL_DISK);
+    for (LocalHost host : mountedHosts) {
+      MemoryDisks.mountDisk(host.getDataDirectory(), diskBytes);
     }
   }
 
   void releaseDisks() throws IOException, InterruptedException {
-    for (LocalHost host : listTargets(fault -> fault.action() == Fault.Action.FILL_DISK)) {
+    for (LocalHost host : mountedHosts) {
       MemoryDisks.unmountDisk(host.getDataDirectory());
     }
   }
@@ -183,7 +195,7 @@ final class FaultInjector {
     switch (fault.action()) {
       case FILL_DISK -> {
         for (LocalHost host : targets) {
-          MemoryDisks.freeDisk(host.getDataDirectory());
+          MemoryDisks.freeDisk(host.getDataDirectory(), diskBytes);
           host.diskFull = false;
         }
       }

@@ -9,8 +9,6 @@ import java.util.List;
 
 /** Puts a data directory on a tmpfs of its own, so that writes to it can fail with ENOSPC. */
 final class MemoryDisks {
-  private static final long DISK_BYTES = 1L << 30;
-
   /** Exceeds what a manager writes between the measurement of its usage and the remount. */
   private static final long SLACK_BYTES = 8 << 20;
 
@@ -19,14 +17,14 @@ final class MemoryDisks {
   private MemoryDisks() {}
 
   /** Keeps the directory's content. It refuses to run outside the scenario's own namespace. */
-  static void mountDisk(Path directory) throws IOException, InterruptedException {
+  static void mountDisk(Path directory, long diskBytes) throws IOException, InterruptedException {
     if (!NetworkNamespace.isPrivate()) {
       throw new IOException(
           "fill_disk needs the private namespace that the scenario command creates");
     }
     Path original = Files.move(directory, directory.resolveSibling("data.original"));
     Files.createDirectory(directory);
-    runMount("mode=700,size=" + DISK_BYTES, directory);
+    runMount("mode=700,size=" + diskBytes, directory);
     DataDirectories.copyTree(original, directory);
     DataDirectories.deleteTree(original);
   }
@@ -50,8 +48,8 @@ final class MemoryDisks {
     }
   }
 
-  static void freeDisk(Path directory) throws IOException, InterruptedException {
-    runMount("remount,size=" + DISK_BYTES, directory);
+  static void freeDisk(Path directory, long diskBytes) throws IOException, InterruptedException {
+    runMount("remount,size=" + diskBytes, directory);
     Files.deleteIfExists(directory.resolve(FILLER_FILE));
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Writes {@code memory.jsonl}. Resident memory hides a leak until the heap has to grow, so each
@@ -38,7 +39,8 @@ final class MemorySampler implements AutoCloseable {
       long liveHeapBytes,
       long rssBytes,
       long diskBytes,
-      long stateBytes) {}
+      long stateBytes,
+      long descriptorCount) {}
 
   private final ClusterProcesses cluster;
   private final Path file;
@@ -102,7 +104,14 @@ final class MemorySampler implements AutoCloseable {
         parseLiveBytes(histogram),
         UsageMonitor.parseStatusBytes(UsageMonitor.readStatus(process), "VmRSS"),
         DataDirectories.measureBytes(host.getDataDirectory().toFile()),
-        stateBytes);
+        stateBytes,
+        countDescriptors(process));
+  }
+
+  private static long countDescriptors(Process process) throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+      return descriptors.count();
+    }
   }
 
   static long parseLiveBytes(String histogram) throws IOException {

@@ -18,12 +18,13 @@ public final class NetworkNamespace {
 
   private NetworkNamespace() {}
 
-  public static boolean isNeeded(List<Fault> faults) {
-    return faults.stream()
-        .anyMatch(
-            fault ->
-                fault.action() == Fault.Action.PARTITION
-                    || fault.action() == Fault.Action.FILL_DISK);
+  public static boolean isNeeded(ScenarioOptions options) throws IOException {
+    return options.diskMib > 0
+        || options.readFaults().stream()
+            .anyMatch(
+                fault ->
+                    fault.action() == Fault.Action.PARTITION
+                        || fault.action() == Fault.Action.FILL_DISK);
   }
 
   /** Returns whether {@link #runInNamespace} started this process. */

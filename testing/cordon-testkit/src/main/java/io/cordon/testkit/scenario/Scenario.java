@@ -63,7 +63,7 @@ public final class Scenario {
     List<Fault> faults = options.readFaults();
     List<TraceRequest> trace = TraceRequest.readTrace(options.traceFile);
     PacketFilter filter =
-        NetworkNamespace.isNeeded(faults)
+        NetworkNamespace.isNeeded(options)
             ? PacketFilter.createFilter(options.ports.getHttpPort())
             : null;
     clearOutputDirectory();
@@ -103,7 +103,7 @@ public final class Scenario {
         CordonClient client = CordonClient.connect(genesis)) {
       injector =
           new FaultInjector(cluster, faults, filter, output.resolve("cluster/old-disks"), progress);
-      injector.prepareDisks();
+      injector.prepareDisks(options.diskMib);
       injector.installAdversaries();
       progress.accept("starting " + cluster.getHosts().size() + " managers");
       cluster.startHosts(cluster.getHosts());

@@ -97,6 +97,12 @@ public final class ScenarioOptions {
           "Every S seconds, force a full collection in each manager and append its live heap to memory.jsonl.")
   public int memoryIntervalSeconds;
 
+  @Option(
+      names = "--disk-mib",
+      paramLabel = "N",
+      description = "Put each host's data on a tmpfs of N MiB. Default: the output's file system.")
+  public int diskMib;
+
   @Option(names = "--keep-data", description = "Keep the managers' data after a run that passes.")
   public boolean keepData;
 
@@ -115,6 +121,7 @@ public final class ScenarioOptions {
     InputException.requireAtLeast("--max-outstanding", maxOutstanding, 1);
     InputException.requireAtLeast("--read-back", readBackLimit, 0);
     InputException.requireAtLeast("--memory-interval", memoryIntervalSeconds, 0);
+    InputException.requireAtLeast("--disk-mib", diskMib, 0);
     InputException.requireAtLeast("--search-budget", (double) searchBudget, 1);
     if (Math.max(domainCount, hostsPerDomain) > LoopbackSubnet.MAX_INDEX_COUNT) {
       throw new InputException(
