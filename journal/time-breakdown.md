@@ -89,6 +89,39 @@ The time went to the same places. At 87c4c121, half of the hosts were ready afte
 
 `time_breakdown.py` counts a move for balance as a new copy, and 87c4c121 starts moves during the trial. The table therefore has the report's time for the copies.
 
+## On slower machines
+
+A third set ran e9922167, which has the new rules for epochs, reservations and unread calls, with 87c4c121 between its two trials. The mean replica host lost 6 to 8% of its core to other tenants. No trial had a violation.
+
+| | e9922167, first | 87c4c121 | e9922167, second |
+|---|---|---|---|
+| Failed requests of 1.1 million; read back | **12,285**; all | None; skipped | None; all |
+| Sanctions of correct hosts, most of them displaced members | 44 | 98 | 45 |
+| Median latency before the faults, ms; rounds a second | 429; 17.8 | 495; 15.7 | 374; 22.0 |
+| Lost domain replaced; liar replaced, s | 4.07; 0.27 | 4.00; 0.21 | 4.03; 0.39 |
+
+The failures began before the first fault, and ended when three members of one copyset had been displaced. Two of their hosts had no idle time, and lost 14 to 18% to other tenants. Three trials cannot separate the builds from the machines.
+
+| the second trial | limit | half | 90% | last | shares up to the 90% | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start | About 2 s | 19.5 s | 26.7 s | 64.4 s | 75, 3, 0, 14 | The log's first commits | Not examined |
+| A request, before the faults | 45 ms | 374 ms | | Slowest 1%: 933 ms | Validators 38, 16, 2, 33. Replica hosts 29, 7, 4, 49. | Order: 247 ms. Execution: 11 ms. Signatures: 33 ms. | One load machine sent half of them |
+| A request, during the faults | 45 ms | 489 ms | | Slowest 1%: 1,321 ms | Validators 38, 15, 1, 35. Replica hosts 27, 7, 4, 50. | Order: 342 ms. Execution: 12 ms. Signatures: 41 ms. | Over half were sent in the second of the exclusion |
+| New copies after the loss, moves included | 2.7 s | 7.7 s | 24.3 s | 46.0 s | Replica hosts 27, 7, 4, 52 | The suspicion timeout and earlier transfers | Not examined |
+
+### A shorter limit for the round interval did not help
+
+The attempt: a validator requests at most three times its lowest recent need, or 120 ms if that is more. A cold JVM thus still gets 250 ms. Each column is one trial of `mixed` on those machines, without a read-back.
+
+| limit of a request | 250 ms, unchanged | 3 times, or 120 ms | 2 times, or 70 ms |
+|---|---|---|---|
+| Failed requests of 740,000 | 462,208 | 444,868 | 436,678 |
+| Rounds a second during the attack | 2.4 | 3.4 | 3.8 |
+| CPU of the median validator; replica host | 71%; 77% | 76%; 85% | 81%; 85% |
+| Sanctions of correct hosts | 23 | 118 | 84 |
+
+It was not kept. Rounds stayed far slower than either limit, so the interval is not the main cause: processor time, timeouts and changes of epoch are left. From 5 to 10 s into the attack, the median replica host was 97 to 98% busy in all three. Two to five saturated hosts missed each audit, which reports them as crashes; the four logs that I read continue to the end.
+
 ## What stands in the way
 
 | aim | measured | obstacle |

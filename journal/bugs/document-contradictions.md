@@ -25,4 +25,5 @@
 | Installing a host at a time | Only a patch release, as the playbook enforces. No two minor releases share a protocol version. |
 | Framing with retired keys; `cluster down` | The product was changed to meet the stronger statement |
 | Serving during `set_service`; one JDK call; hosts that catch up; shed requests; the time to displace blocking members | The stronger statement stands, and the shortfall is a [known issue](../../docs/known-issues.md) |
+| Statements that 0.4.0 dropped without a note | The targets are back in docs/performance.md, with their latest results, and so are the statements on pauses, linear time and a replaced client key. The changelog of 0.4.0 now notes the changes of purgatory. The four bugs that had become limits are known issues again. The unexcluded liar of a captured group has not been run again in 40 domains. |
 | `epochs.json`; exit code 3; evidence size; costly behaviors | The code's: not needed in epoch 0 or version 1; from `manager`; 16 MiB - 4 KiB; five |
