@@ -78,6 +78,13 @@ The counts of `RequestCostTest` were the same at f5ce0e1b. Deferring redundant c
 | The fixes of jars and the disk reserve | e0a230ea | 73 expressions across an upgrade from 0.4.0 | 3: two gaps, and one regression |
 | The fixes of restores, receipts and commands | bd668c95 | Files of the real 0.4.0; four exclusions and readmissions in 13 domains | 2 regressions |
 | The fixes of admission, budgets and downtimes | 87c4c121 | Four managers on a busy machine; the budget for batches was probably not reached | 1, which a fix made worse in part |
+| Recorded histories | 30376117 | Four runs with 13 domains and 11,549 receipts, on saturated cores; no violation. One run skipped its read-back. | 3 outages |
+| Operator's tools and connectors, from the release archive | 30376117 | The README's cluster, six sections of the runbook, and data of all four releases. Not the demo or the other sections. | 2 |
+| One compromised host | 30376117 | The handlers were read. So were the fixes of evidence, witnesses, transfer turns, balancing and proof complaints, which again did not run. | 4, of which one is a regression |
+| The freeze, the ends of epochs and the proofs of forks | 4918e59a | One run of each of six cases | 1 gap |
+| The fixes of jars | 5b557cb8 | 91 expressions across an upgrade from 0.4.0; 11 kills of service processes | 1 regression |
+| The fixes of the change history, the reserve and key markers | 5b557cb8 | Upgrades from 0.3.0 and 0.4.0, with restores | 2 gaps |
+| The fixes of overload | 5b557cb8 | Link delays, bursts and pauses, without a history checker | 1 regression, and 1 unconfirmed |
 
 ## Scripts, seeds and scenarios
 

@@ -91,7 +91,7 @@ The time went to the same places. At 87c4c121, half of the hosts were ready afte
 
 ## On slower machines
 
-A third set ran e9922167, which has the new rules for epochs, reservations and unread calls, with 87c4c121 between its two trials. The mean replica host lost 6 to 8% of its core to other tenants. No trial had a violation.
+A third set ran e9922167, which has the new rules for epochs, reservations and unread calls, with 87c4c121 between its two trials. The mean replica host lost 6 to 9% of its core to other tenants. No trial had a violation.
 
 | | e9922167, first | 87c4c121 | e9922167, second |
 |---|---|---|---|
@@ -100,7 +100,7 @@ A third set ran e9922167, which has the new rules for epochs, reservations and u
 | Median latency before the faults, ms; rounds a second | 429; 17.8 | 495; 15.7 | 374; 22.0 |
 | Lost domain replaced; liar replaced, s | 4.07; 0.27 | 4.00; 0.21 | 4.03; 0.39 |
 
-The failures began before the first fault, and ended when three members of one copyset had been displaced. Two of their hosts had no idle time, and lost 14 to 18% to other tenants. Three trials cannot separate the builds from the machines.
+The failures began before the first fault, and ended about 15 s after three hosts of one copyset began to lose their members. Two of those hosts had no idle time, and lost 14 to 18% to other tenants. Three trials cannot separate the builds from the machines.
 
 | the second trial | limit | half | 90% | last | shares up to the 90% | waiting for | why the last were last |
 |---|---|---|---|---|---|---|---|
@@ -120,7 +120,7 @@ The attempt: a validator requests at most three times its lowest recent need, or
 | CPU of the median validator; replica host | 71%; 77% | 76%; 85% | 81%; 85% |
 | Sanctions of correct hosts | 23 | 118 | 84 |
 
-It was not kept. Rounds stayed far slower than either limit, so the interval is not the main cause: processor time, timeouts and changes of epoch are left. From 5 to 10 s into the attack, the median replica host was 97 to 98% busy in all three. Two to five saturated hosts missed each audit, which reports them as crashes; the four logs that I read continue to the end.
+It was not kept. Rounds stayed far slower than either limit, so the interval is not the main cause: processor time, timeouts and changes of epoch are left. From 5 to 10 s into the attack, the median replica host was 97 to 98% busy in all three. Two to five hosts missed each audit, which reports them as crashes; the four logs that I read continue to the end.
 
 ## What stands in the way
 

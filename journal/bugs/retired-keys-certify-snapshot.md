@@ -10,6 +10,6 @@
 
 **Tests.** `HistoryConflictTest.retiredKeysProveNoConflictInTheirEpoch` and `retiredKeysCertifyNoSnapshotOfTheirEpoch` failed without the fix. Both of the finder's scripts pass.
 
-**A second path.** Another model then halted every standby through one that had missed the removal. That standby accepted the forged conflict and forwarded it as it halted. The others rejected the manifest, but counted its sender's domain, which with the hostile one made f + 1. A halting host now counts only if its own position contradicts the receiver's. `aForwardedManifestOfRetiredKeysCountsAsNoConflictOfItsSender` failed without that. The standby that missed the removal still halts, as any party with an outdated membership can be deceived.
+**A second path.** Another model then halted every standby through one that had missed the removal. That standby accepted the forged conflict and forwarded it as it halted. The others rejected the manifest, but counted its sender's domain, which with the hostile one made f + 1. A halting host now counts only if its own position contradicts the receiver's. `aForwardedManifestOfRetiredKeysCountsAsNoConflictOfItsSender` failed without that, and the finder's script passed once. The standby that missed the removal still halts, as any party with an outdated membership can be deceived.
 
 **Cost.** A host that catches up cannot use the snapshot of a server that has not yet reached the end of an ended epoch, and asks another.
