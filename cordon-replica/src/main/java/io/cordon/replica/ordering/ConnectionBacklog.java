@@ -27,7 +27,20 @@ public final class ConnectionBacklog {
   /** The fraction by which the client's clock may be slower than the host's. */
   private static final double MAX_CLOCK_DRIFT = 0.01;
 
+  /** The lowest offset in a window of this length is nearly free of scheduling jitter. */
+  private static final long WINDOW_MS = 1_000;
+
+  /** If two successive windows' lowest offsets differ by at most this, the delay is constant. */
+  private static final long CONSTANT_DELAY_TOLERANCE_MS = 25;
+
   private double minOffsetMs;
+  private long windowStartMs;
+  private double windowMinOffsetMs;
+  private double previousWindowMinOffsetMs;
+
+  /** The part of the delay that arose between two calls, from a pause or a change of the link. */
+  private long stepDelayMs;
+
   private long lastArrivalMs = Long.MIN_VALUE / 2;
   private long delayMs;
   private long intervalStartMs;
@@ -46,17 +59,25 @@ public final class ConnectionBacklog {
         hostBusy && gapMs < MAX_GAP_MS
             ? Math.min(offsetMs, minOffsetMs + MAX_CLOCK_DRIFT * gapMs)
             : offsetMs;
-    boolean wasLate = delayMs >= MIN_DELAY_MS;
+    long previousDelayMs = delayMs;
+    boolean wasLate = previousDelayMs >= MIN_DELAY_MS;
+    if (wasLate) {
+      discountConstantDelay(offsetMs, nowMs);
+    } else {
+      startWindow(/* previousMinOffsetMs= */ Double.POSITIVE_INFINITY, offsetMs, nowMs);
+    }
     delayMs = (long) (offsetMs - minOffsetMs);
     intervalCallCount++;
 
     if (!wasLate || delayMs < MIN_DELAY_MS) {
       standing = false;
+      stepDelayMs = delayMs - previousDelayMs >= MIN_DELAY_MS ? delayMs : 0;
       startInterval(sendTimeMs, nowMs);
     } else if (nowMs - intervalStartMs >= INTERVAL_MS) {
       double sendIntervalMs = (double) (sendTimeMs - intervalStartSendTimeMs) / intervalCallCount;
       standing |=
           delayMs >= MIN_QUEUED_CALLS * sendIntervalMs
+              && delayMs - stepDelayMs >= MIN_DELAY_MS
               && (delayMs >= intervalStartDelayMs
                   || admission == Admission.ADMISSION_DURING_OVERLOAD);
       startInterval(sendTimeMs, nowMs);
@@ -72,6 +93,25 @@ public final class ConnectionBacklog {
   /** Returns how long the last call waited unread. */
   public long getDelayMs() {
     return delayMs;
+  }
+
+  /** A queue grows, or shrinks once calls are refused. A constant delay belongs to the link. */
+  private void discountConstantDelay(double offsetMs, long nowMs) {
+    windowMinOffsetMs = Math.min(windowMinOffsetMs, offsetMs);
+    if (nowMs - windowStartMs >= WINDOW_MS) {
+      if (Math.abs(windowMinOffsetMs - previousWindowMinOffsetMs) <= CONSTANT_DELAY_TOLERANCE_MS) {
+        minOffsetMs = windowMinOffsetMs;
+        stepDelayMs = 0;
+        standing = false;
+      }
+      startWindow(windowMinOffsetMs, Double.POSITIVE_INFINITY, nowMs);
+    }
+  }
+
+  private void startWindow(double previousMinOffsetMs, double initialOffsetMs, long nowMs) {
+    previousWindowMinOffsetMs = previousMinOffsetMs;
+    windowMinOffsetMs = initialOffsetMs;
+    windowStartMs = nowMs;
   }
 
   private void startInterval(long sendTimeMs, long nowMs) {

@@ -50,6 +50,34 @@ class ConnectionBacklogTest {
     assertThat(countRefusals(10_000, 10, 10)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1_200})
+  void aStepInTheLinkDelayHasNoCallRefusedAndHidesNoLaterQueue(int stepMs) {
+    countRefusals(/* callCount= */ 10, /* sendGapMs= */ 5, /* readGapMs= */ 5);
+    nowMs += stepMs;
+
+    assertThat(countRefusalsWithJitter(/* durationMs= */ 20_000)).isZero();
+    assertThat(countRefusals(120, 5, 10)).isPositive();
+  }
+
+  @Test
+  void refusalsEndWhenAGraduallyRisenDelayStaysConstant() {
+    assertThat(countRefusals(/* callCount= */ 240, /* sendGapMs= */ 5, /* readGapMs= */ 10))
+        .isPositive();
+    countRefusalsWithJitter(/* durationMs= */ 3_000);
+
+    assertThat(countRefusalsWithJitter(/* durationMs= */ 20_000)).isZero();
+  }
+
+  @Test
+  void aQueueThatGrowsAfterAPauseHasAllCallsRefused() {
+    countRefusals(/* callCount= */ 10, /* sendGapMs= */ 5, /* readGapMs= */ 5);
+    nowMs += 1_200;
+    countRefusals(100, 5, 10);
+
+    assertThat(countRefusals(1_000, 5, 10)).isEqualTo(1_000);
+  }
+
   @Test
   void aSlowHostRefusesNoCallOfAShortQueue() {
     assertThat(countRefusals(/* callCount= */ 100, /* sendGapMs= */ 50, /* readGapMs= */ 70))
@@ -62,6 +90,16 @@ class ConnectionBacklogTest {
 
     assertThat(countRefusals(/* callCount= */ 1_000, /* sendGapMs= */ 5, /* readGapMs= */ 10))
         .isZero();
+  }
+
+  /** Sends 200 calls a second, whose delay varies by 100 ms and has no trend. */
+  private int countRefusalsWithJitter(int durationMs) {
+    int refusalCount = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 200) {
+      refusalCount += countRefusals(/* callCount= */ 20, /* sendGapMs= */ 5, /* readGapMs= */ 10);
+      refusalCount += countRefusals(20, 5, 0);
+    }
+    return refusalCount;
   }
 
   private int countRefusals(int callCount, long sendGapMs, long readGapMs) {
