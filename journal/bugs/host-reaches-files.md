@@ -31,7 +31,7 @@ Models had listed these by reading. Nine more expressions of `ServiceHostIndepen
 | The code source of Cordon's classes; the version of the JDK's modules | Null; the feature release |
 | A socket for a URL; the lookup of a name | Under containment version 3, an exception in the two methods that create IP sockets; an unknown host |
 
-**Cost.** A jar's default trust store is empty, and the JDK's list of blocked certificates does not apply to it.
+**Cost.** Under containment version 3, a jar's default trust store is empty. The JDK's list of blocked certificates applies to no jar. This change [broke jars of earlier releases](hidden-jdk-directory-breaks-jars.md).
 
 ## What remains
 

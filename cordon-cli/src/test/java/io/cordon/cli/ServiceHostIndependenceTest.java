@@ -12,6 +12,7 @@ import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import java.io.IOException;
+import java.lang.module.ModuleFinder;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.FileVisitOption;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The clock, entropy, the compiler, the host and the JDK's data change no result of a jar. If
@@ -271,6 +273,39 @@ class ServiceHostIndependenceTest {
     assertThat(evaluate(olderService, "segment 1")).isEqualTo("8");
     assertThat(evaluate(olderService, "scanner 1")).isEqualTo("<a>b</a>");
     assertThat(evaluate(olderService, "resource 1")).doesNotContain("null").endsWith("true");
+  }
+
+  @Test
+  void containmentVersion2StillReadsTheInstallation() throws IOException {
+    Service olderService = ServiceJar.openJar(jar).getService(2);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(evaluate(olderService, "trustStore 1")).matches("[1-9][0-9]*");
+      assertThat(evaluate(service, "trustStore 1")).isEqualTo("0");
+    }
+    assertThat(evaluate(olderService, "codeSource 1")).contains("cordon-api", "jrt:/java.sql");
+    assertThat(evaluate(olderService, "moduleFile 1")).matches("[1-9][0-9]*");
+    assertThat(evaluate(olderService, "jdkFile 1")).contains("=");
+    assertThat(evaluate(olderService, "lookup 1")).isEqualTo("false");
+  }
+
+  /** An initializer of spring-core 6.2 lists the modules. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aJarWhoseInitializerListsTheSystemModulesLoads(int containmentVersion) throws IOException {
+    Path finderJar =
+        CounterJars.buildJar(
+            directory.resolve("finder" + containmentVersion + ".jar"),
+            "Modules.COUNT",
+            "static class Modules { static final int COUNT ="
+                + " java.lang.module.ModuleFinder.ofSystem().findAll().size(); }");
+    Service finder = ServiceJar.openJar(finderJar).getService(containmentVersion);
+
+    assertThat(
+            ServiceProcessProbe.executeRequest(finder, "a")
+                .getPayload()
+                .asReadOnlyByteBuffer()
+                .getLong())
+        .isEqualTo(ModuleFinder.ofSystem().findAll().size());
   }
 
   private static Map<String, String> runOtherHost(Path javaHome, String namePattern)

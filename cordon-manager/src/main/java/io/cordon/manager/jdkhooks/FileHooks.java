@@ -81,18 +81,24 @@ public final class FileHooks {
     return JDK_DIRECTORY;
   }
 
+  /** Returns the JDK's {@code cacerts} instead of {@code absentPath}, if the call may read it. */
+  public static String selectTrustStore(String absentPath) {
+    return refusesHostAccess() ? absentPath : JDK_DIRECTORY.concat("/lib/security/cacerts");
+  }
+
   /** Returns a class without a code source in place of one of the JDK or of Cordon. */
   public static Class<?> hideCodeSource(Class<?> type) {
     return Thread.currentThread() instanceof ServiceThread
             && type.getClassLoader() instanceof ClassLoader loader
             && loader.getName() != null
+            && refusesHostAccess()
         ? Object.class
         : type;
   }
 
   /** Precedes the lookup of {@code hostName}, which {@code URL.equals} needs too. */
   public static void checkNameLookup(String hostName) throws UnknownHostException {
-    if (hidesResources instanceof BooleanSupplier condition && condition.getAsBoolean()) {
+    if (refusesHostAccess()) {
       throw new UnknownHostException(hostName);
     }
   }
@@ -102,6 +108,10 @@ public final class FileHooks {
     try (InputStream input = FileHooks.class.getResourceAsStream("security.properties")) {
       properties.load(requireNonNull(input));
     }
+  }
+
+  private static boolean refusesHostAccess() {
+    return hidesResources instanceof BooleanSupplier condition && condition.getAsBoolean();
   }
 
   private static boolean hasPrefix(StackTraceElement frame, String[] prefixes) {

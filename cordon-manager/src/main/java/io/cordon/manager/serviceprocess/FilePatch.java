@@ -9,6 +9,7 @@ import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import java.io.IOException;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -39,6 +40,7 @@ final class FilePatch {
     replaceResourceName("findResources?[(]Ljava/lang/String;[)]", /* nameSlot= */ 1);
     replaceSecurityProperties();
     hideJdkDirectory();
+    selectTrustStore();
     replaceCryptoPolicy();
     hideInstallation();
     refuseNetwork();
@@ -66,6 +68,36 @@ final class FilePatch {
               "javaHome",
               code -> callHook(code.pop(), "getJdkDirectory", "()Ljava/lang/String;")));
     }
+  }
+
+  /** Containment versions share the process, so each load of the trust store has its own cache. */
+  private void selectTrustStore() throws IOException {
+    editor.patchClass(
+        "sun/security/ssl/TrustStoreManager",
+        JdkEditor.transformMethods(
+            "getTrusted",
+            (code, element) -> {
+              if (element instanceof FieldInstruction field && field.name().equalsString("tam")) {
+                code.new_(field.typeSymbol())
+                    .dup()
+                    .invokespecial(field.typeSymbol(), INIT_NAME, MTD_void);
+                editor.recordEdit();
+              } else {
+                code.with(element);
+              }
+            }));
+    editor.patchClass(
+        "sun/security/ssl/TrustStoreManager$TrustStoreDescriptor",
+        JdkEditor.transformMethods(
+            "createInstance[(]",
+            (code, element) -> {
+              code.with(element);
+              if (element instanceof FieldInstruction field
+                  && field.name().equalsString("defaultStore")) {
+                callHook(code, "selectTrustStore", "(Ljava/lang/String;)Ljava/lang/String;");
+                editor.recordEdit();
+              }
+            }));
   }
 
   /** Sets the JDK's default policy, which is unlimited. */

@@ -8,6 +8,7 @@ import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.module.ModuleFinder;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -36,6 +37,8 @@ final class ServiceProcessMain {
       ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
       server.bind(UnixDomainSocketAddress.of(directory.resolve(ServiceProcess.SOCKET_NAME)));
       if (kind == ProcessKind.CURRENT) {
+        // The JDK caches the finder. Without java.home, its creation throws an InternalError.
+        var _ = ModuleFinder.ofSystem();
         HostProperties.replaceProperties();
       }
       Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
