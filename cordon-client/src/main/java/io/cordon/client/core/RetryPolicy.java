@@ -72,7 +72,13 @@ final class RetryPolicy {
     Request request = pending.request.getRequest();
     IntPredicate isRefusing =
         host -> pushback.isRefusing(REFUSAL_REASON_OVERLOADED, request, host, nowMs);
-    if (fallback.selectConfirmingLearner(pending, view, isRefusing, nowMs).isEmpty()) {
+    // The other members may have refused only repeats, so a minority's claims prove no overload.
+    long backlogCount =
+        view.getMembersList().stream()
+            .filter(member -> pushback.hasBacklog(member.getHost(), nowMs))
+            .count();
+    if (backlogCount > view.getMembersCount() - Views.getQuorum(view)
+        && fallback.selectConfirmingLearner(pending, view, isRefusing, nowMs).isEmpty()) {
       pending.window.recordShedRequest(nowMs);
     }
     // A member that refuses is not down.

@@ -12,6 +12,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
@@ -70,6 +71,7 @@ final class ScriptedHosts implements ClientEnvironment {
   final List<Completion> completions = new ArrayList<>();
   final List<Integer> sessionKeyHosts = new ArrayList<>();
   RequestTags lastTags = RequestTags.getDefaultInstance();
+  Admission lastAdmission = Admission.ADMISSION_DEFAULT;
   ByteString sessionId = ByteString.EMPTY;
   Consumer<RuntimeException> failureHandler = ClientEnvironment.super::reportFailure;
   @Nullable VerifiedState sharedState;
@@ -189,6 +191,7 @@ final class ScriptedHosts implements ClientEnvironment {
     if (message.hasRequest()) {
       requestHosts.add(host);
       lastTags = message.getTags();
+      lastAdmission = message.getAdmission();
       reply =
           requestBehaviors
               .getOrDefault(host, request -> createReceiptReply(request, LATENCY_MS))
