@@ -10,6 +10,8 @@
 
 **A copied key.** Another model found by reading that an operator who copies the key into the directory, where the manual says to move it, keeps an untouched key with a valid marker. The marker now has the key's access time too. If that has changed, `init-host` refuses and asks, because a backup reads the key as well. `InitHostTest.aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart` failed without that. The manager cannot delete the marker instead: it does not know the path, and earlier releases refuse a key file with a further field.
 
+**A failed call hid the copy.** A model showed with the real command that after a failed `init-host`, a copy went unnoticed, and a confirmed write then read back as absent. The call's own read had put the access time after the modification time, so `relatime` did not update it for 24 hours. `init-host` now sets it back before it renews the marker. The second case of that test failed without this. `aFailedCallKeepsTheFirstStart` had never reached the key, because its paths were not substituted; it does now.
+
 **What remains.** A copy that does not update the access time, as on a file system with `noatime`.
 
 **Test.** `InitHostTest.aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart` failed without the fix. The finder's script passes.

@@ -70,11 +70,16 @@ class InitHostTest {
     assertThat(host.resolve(EpochFile.FILE_NAME)).exists();
   }
 
-  @Test
-  void aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart(boolean followsFailedCall)
+      throws IOException {
     Path genesis = initializeCluster();
     Path key = directory.resolve("host.key");
     Object accessTime = Files.getAttribute(key, "lastAccessTime");
+    if (followsFailedCall) {
+      runWithMissingGenesis();
+    }
     Files.write(directory.resolve("cluster/hosts/h/host.key"), Files.readAllBytes(key));
     assumeFalse(accessTime.equals(Files.getAttribute(key, "lastAccessTime")), "mounted noatime");
 
@@ -88,10 +93,15 @@ class InitHostTest {
   @Test
   void aFailedCallKeepsTheFirstStart() throws IOException {
     Path genesis = initializeCluster();
-    runCommand("init-host --genesis %1$s/missing --key %1$s/host.key --output %1$s/new", directory)
-        .assertExitCode(2);
+    runWithMissingGenesis();
 
     assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
+  }
+
+  private void runWithMissingGenesis() {
+    String command = "init-host --genesis %s/missing --key %s/host.key --output %s/new";
+    assertThat(runCommand(command, directory, directory, directory).assertExitCode(2).error())
+        .contains(directory.resolve("missing").toString());
   }
 
   private Path initializeCluster() throws IOException {

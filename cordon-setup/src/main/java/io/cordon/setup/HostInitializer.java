@@ -41,7 +41,7 @@ public record HostInitializer(Path genesisFile) {
     ByteString publicKey = Ed25519.INSTANCE.derivePublicKey(privateKey);
     if (!firstStart && marker.isPresent()) {
       // This call can still fail, and its own read must not count.
-      marker.createMarker();
+      marker.renewMarker();
     }
     boolean keyUnused = firstStart || marker.isPresent();
     EpochChain chain = loadChain(publicKey, keyUnused);

@@ -23,6 +23,15 @@ public record UnusedKeyMarker(Path keyFile) {
         Files.writeString(getPath(), formatContent() + "\n" + formatAccessTime()));
   }
 
+  /**
+   * Discounts the caller's own read of the key. Under {@code relatime}, the next read updates the
+   * access time only if that is not later than the modification time.
+   */
+  void renewMarker() throws IOException {
+    Files.setAttribute(keyFile, "lastAccessTime", Files.getLastModifiedTime(keyFile));
+    createMarker();
+  }
+
   boolean isPresent() throws IOException {
     return FileChecks.isPresent(getPath()) && readLine(0).equals(formatContent());
   }
