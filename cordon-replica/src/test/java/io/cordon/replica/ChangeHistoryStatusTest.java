@@ -100,6 +100,38 @@ class ChangeHistoryStatusTest {
   }
 
   @Test
+  void anOlderGapIsFilledWhenItsOnlySourceAnswersAgain() {
+    harness.group.recordsChanges = true;
+    harness.getHost(HOST).eraseDisk();
+    harness.removeMember(HOST);
+    IntStream.range(0, 140).forEach(_ -> harness.incrementCounter(0));
+    harness.runLoad(0, 3_000);
+    // No host has block 100, and only host 0 has block 64.
+    Set<Long> sequences = new TreeSet<>();
+    SimulatedNetwork.Filter newerFilter = createGapFilter(100, sequences);
+    SimulatedNetwork.Filter olderFilter = createGapFilter(64, new TreeSet<>());
+    SimulatedNetwork.Filter silenceFilter = harness.blockChannel(0, Channel.TRANSFER);
+    SimulatedNetwork.Filter filter =
+        (from, to, channel, frame) ->
+            (from == 0 || olderFilter.acceptMessage(from, to, channel, frame))
+                && newerFilter.acceptMessage(from, to, channel, frame);
+    harness.cluster.getNetwork().addFilter(filter);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.cluster.runForMs(180_000);
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
+    assertThat(sequences).doesNotContain(1L);
+
+    harness.cluster.getNetwork().removeFilter(silenceFilter);
+    harness.cluster.runForMs(30_000);
+    assertThat(sequences).containsAll(LongStream.rangeClosed(1, 64).boxed().toList());
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
+  }
+
+  @Test
   void theSearchOfAGapContinuesDuringAnAudit() {
     harness.group.recordsChanges = true;
     harness.getHost(HOST).eraseDisk();

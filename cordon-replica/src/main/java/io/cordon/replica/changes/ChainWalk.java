@@ -40,8 +40,11 @@ final class ChainWalk {
   /** The position of that audit, while the search has its turn. Null before the head. */
   @Nullable Position auditPosition;
 
-  /** The last block that no host has supplied, or null. */
+  /** The block that no host has supplied and that is searched or was searched last, or null. */
   @Nullable Position gap;
+
+  /** By sequence, the blocks that passes have skipped. */
+  final TreeMap<Long, Position> gapsBySequence = new TreeMap<>();
 
   /** Non-null while the pass continues before this block, which no host has supplied. */
   @Nullable Position skippedGap;
@@ -52,7 +55,7 @@ final class ChainWalk {
   /** By sequence, the blocks that the head, and the blocks on the paths to gaps, name. */
   final TreeMap<Long, Position> linkTargets = new TreeMap<>();
 
-  /** Whether a pass has ended, and the host has lacked no block but the gap since. */
+  /** Whether a pass has ended, and the host has lacked no block but the gaps since. */
   boolean checked;
 
   boolean reading;
@@ -92,6 +95,19 @@ final class ChainWalk {
       auditPosition = position;
       position = gap;
     }
+  }
+
+  /** Moves to the nearest gap before {@code sequence}, and returns whether there is one. */
+  boolean tryMoveToOlderGap(long sequence) {
+    Long olderSequence = gapsBySequence.lowerKey(sequence);
+    if (olderSequence == null || !(gapsBySequence.get(olderSequence) instanceof Position older)) {
+      return false;
+    }
+    skippedGap = skippedGap == null ? gap : skippedGap;
+    position = older;
+    segmentStart = older;
+    search = null;
+    return true;
   }
 
   /** Ends the alternation of an audit and the search of the gap. */

@@ -258,7 +258,8 @@ final class ChangeBackfill {
               walk.createPath(position, afterSequence, expiryTimeMs),
               context.localHost,
               context.getNowMs());
-      walk.checked &= position.equals(walk.gap);
+      walk.checked &= walk.gap != null && walk.gapsBySequence.containsValue(position);
+      walk.gap = walk.checked ? position : walk.gap;
       walk.clearPausedWork();
     }
     walk.search.startRound(lacksBlock);
@@ -308,7 +309,9 @@ final class ChangeBackfill {
       walk.search = null;
       skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
     } else if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
-      endPass(walk);
+      if (!walk.tryMoveToOlderGap(search.path.getSequence())) {
+        endPass(walk);
+      }
     } else if (walk.checked && nowMs - search.startTimeMs >= PASS_INTERVAL_MS) {
       // An audit of the later blocks can take a day, so it runs between the search's rounds.
       walk.pauseSearch(nowMs + GAP_RETRY_DELAY_MS);
@@ -335,6 +338,7 @@ final class ChangeBackfill {
           if (!blocks.isEmpty()) {
             skipGap(walk, gap, ChangeChains.continuePath(path, blocks.getLast()));
           } else if (gap.equals(walk.position)) {
+            walk.gapsBySequence.put(gap.sequence(), gap);
             walk.skippedGap = walk.skippedGap == null ? gap : walk.skippedGap;
             Map.Entry<Long, Position> target = walk.linkTargets.lowerEntry(gap.sequence());
             walk.segmentStart =
@@ -345,6 +349,9 @@ final class ChangeBackfill {
   }
 
   private void continueBefore(ChainWalk walk, ChangeBlock block) {
+    if (walk.position instanceof Position position) {
+      walk.gapsBySequence.remove(position.sequence());
+    }
     moveTo(walk, ChainWalk.getLinkTarget(block, /* level= */ 0));
   }
 
@@ -353,6 +360,7 @@ final class ChangeBackfill {
     walk.search = null;
     walk.nextReadMs = Long.MIN_VALUE;
     if (position.sequence() == 0 || position.timeMs() <= store.getExpiryTimeMs()) {
+      walk.gapsBySequence.headMap(position.sequence(), /* inclusive= */ true).clear();
       walk.checked = true;
       walk.gap = walk.skippedGap;
       walk.skippedGap = null;
@@ -360,6 +368,7 @@ final class ChangeBackfill {
         walk.position = gap;
         walk.segmentStart = gap;
       } else {
+        walk.gapsBySequence.clear();
         endPass(walk);
       }
     }
@@ -367,6 +376,7 @@ final class ChangeBackfill {
 
   private void endPass(ChainWalk walk) {
     walk.clearPausedWork();
+    walk.skippedGap = null;
     walk.position = null;
     walk.search = null;
     walk.nextReadMs = context.getNowMs() + PASS_INTERVAL_MS;
