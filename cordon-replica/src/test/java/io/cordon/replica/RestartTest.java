@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -100,6 +101,35 @@ class RestartTest {
 
     assertThat(harness.getMetric(1, "replica_state_versions")).isGreaterThanOrEqualTo(30);
     assertThat(harness.getStatus(1).getPhase()).isEqualTo("serving");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason =
+          "JoinRequester ignores that the copy has dropped a listed state and will be reopened",
+      messagePattern = "(?s).*executed height after the join request.*")
+  void aCandidateAsksToJoinOnlyAfterItsSecondReplay() {
+    harness.group.listedCheckpointCount = 30;
+    harness.group.acceptsJoins = false;
+    harness.group.addCandidate(4);
+    runBursts();
+    harness.getHost(4).crash();
+    int payloadCount = harness.listPayloads(4).size();
+    harness.getHost(4).restart();
+    harness.waitUntil(
+        () ->
+            harness.listPayloads(4).stream()
+                .skip(payloadCount)
+                .flatMap(payload -> payload.getJoinsList().stream())
+                .anyMatch(join -> join.getHeight() > 0),
+        2_000);
+
+    for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+      assertThat(harness.getStatus(4).getExecutedHeight())
+          .as("executed height after the join request")
+          .isEqualTo(harness.group.getHead().getHeight());
+      harness.cluster.runForMs(1);
+    }
   }
 
   /** Each burst has a checkpoint, and all of them are too small for a snapshot. */
