@@ -1,6 +1,6 @@
 # A candidate asks to join just before it replays again
 
-**Open.** Found by a model, with seeds 12412 and 18372 at 061ed997, as `CAUGHT_UP_BEFORE_JOIN`.
+**Found by** a model, with seeds 12412 and 18372 at 061ed997, as `CAUGHT_UP_BEFORE_JOIN`. Seed 16228 showed the same symptom.
 
 **How it showed.** A restarted candidate asked to join at height 41, and had executed 3 when the request left its host. In the other seed the heights were 148 and 86.
 
@@ -8,8 +8,8 @@
 
 **Effect.** The claimed height was executed and the copy keeps its batches, as after a crash that follows a join. But the log can count a learner as complete, or promote it, while it replays.
 
-**Fix left to land.** `JoinRequester.requestJoin` returns early if `checkpoints.hasDroppedListedState()`. With that line, both seeds pass at 061ed997. It changes the schedule of simulations in which such a candidate restarts, and no time was left to run the simulator's tests with it. The other reasons of `Replica.needsReplay` were not examined.
+**Fix.** `JoinRequester.requestJoin` returns early if `checkpoints.hasDroppedListedState()`. With that line, both seeds pass at 061ed997. The other reasons of `Replica.needsReplay` were not examined.
 
 **Rejected.** Checking joins in `Node`'s submission listener, [like votes](vote-checked-when-sent.md): the copy is reopened before the outbox calls it.
 
-**Test.** `RestartTest.aCandidateAsksToJoinOnlyAfterItsSecondReplay` is an expected failure.
+**Test.** `RestartTest.aCandidateAsksToJoinOnlyAfterItsSecondReplay` failed without the fix.

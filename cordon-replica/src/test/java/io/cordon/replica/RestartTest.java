@@ -2,7 +2,6 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -104,10 +103,6 @@ class RestartTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason =
-          "JoinRequester ignores that the copy has dropped a listed state and will be reopened",
-      messagePattern = "(?s).*executed height after the join request.*")
   void aCandidateAsksToJoinOnlyAfterItsSecondReplay() {
     harness.group.listedCheckpointCount = 30;
     harness.group.acceptsJoins = false;

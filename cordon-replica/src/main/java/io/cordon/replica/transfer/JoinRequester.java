@@ -50,6 +50,7 @@ public final class JoinRequester {
         || (context.getNowMs() < nextRequestMs && requestedAsBound == role.isBound())
         || !execution.isCaughtUp()
         || execution.getLagMs() > MAX_JOIN_LAG_MS
+        || checkpoints.hasDroppedListedState()
         || !canReportOwnRoots()
         || !(checkpoints.getLastAgreed() instanceof Checkpoint checkpoint)
         || checkpoint.getHeight() > execution.getReleasedHeight()
