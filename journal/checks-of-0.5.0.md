@@ -97,10 +97,21 @@ At 1538a836, once each, on virtual machines of four or eight cores that ran noth
 | The 16 small fault scenarios | 14 passed, among them `overload-half-burst`. `overload` and `pauses-under-attack` failed. |
 | `bin/upgrade-trial` from 0.2.0, 0.3.0 and 0.4.0 | Passed, with longest outages of 16.4, 15.7 and 16.7 s |
 
+Again at 061ed997, once each, on virtual machines of eight cores. Two scripts ran at a time.
+
+| check | result |
+|---|---|
+| The 93 scripts | 89 passed. Two cannot set up their fault, because their jar declares revision 2. One shows [its bug](bugs/many-empty-replacements.md). One checker reported five violations; the three that I read were `already_cancelled`, which it does not know. |
+| Seeds 10,001 to 20,080, which have the extended faults | All but five passed: 12,412, 16,228 and 18,372 ([a join](bugs/join-before-second-replay.md)), 12,639 ([readiness](bugs/stalled-candidate-blocks-readiness.md)) and 17,460 ([a slow link](bugs/catch-up-on-slow-link.md)) |
+| The 16 small fault scenarios | 13 passed. `overload`, `pauses-under-attack` and `starvation` failed. |
+| `overload` on four more machines, in turn with 30376117 | Three passed, against two. The fourth had one second without a receipt, against 20. |
+| The attack matrix with 10 domains | 33 of 34 passed. `large-batches` failed one request. |
+| `bin/upgrade-trial` from 0.2.0, 0.3.0 and 0.4.0; `bin/restore-trial` from 0.1.0 | Passed |
+
 ## Earlier releases
 
 At a0144b6e, with their real builds: `bin/upgrade-trial` passed from 0.2.0, 0.3.0 and 0.4.0, with longest outages of 18.9, 18.2 and 20.1 s on four cores each, and `bin/restore-trial` passed from 0.1.0.
 
 ## Not measured
 
-No tester has seen the corrections that followed the last four rows of testers. The scenarios with 120 managers, the soaks and the attack matrix have not run with the fixes.
+No tester has seen the commits after 5b557cb8, nor 61e9ad43. The scenarios with 120 managers and the attack matrix with 40 domains have not run with the fixes.

@@ -76,3 +76,19 @@ simulator. Without the fix, its median to a failure is 5,011 ms. `ConnectionBack
 `SmallBatchAdmissionTest` covers da4ccf87.
 
 **Cost.** Up to 12 bytes for a request, and a table lookup. Clients of 0.4.0 send no clock, so their backlog is not detected.
+
+## The fix slows the recovery from `starvation`
+
+At 061ed997, `overload-half-burst` passed its one run, and `overload` three of five. But `starvation` now often fails. Hosts go on refusing requests as `OVERLOADED` for up to 8 s after they have their cores back, where 3 s are allowed. These runs are on eight-core machines of different speeds.
+
+| build | failed runs |
+|---|---|
+| 30376117, before the fix | 3 of 27 |
+| 061ed997 | 9 of 16 |
+| That, and hosts refuse no backlog | 1 of 12 |
+| That, without the turns in the replay budget; without the reserve of tokens; with the earlier mispredicted calls | 3 of 9; 6 of 12; 8 of 12 |
+| With the corrections up to c00852dd | 5 of 8 |
+| Those, and the client remembers a backlog for at most 2 s | 4 of 9 |
+| Those, and a backlog alone starts no shedding | 3 of 10 |
+
+So the refusals of backlogs cause it, probably through the shedding that they start, which then renews itself. The last two rows are failed attempts. The fix was kept, because the old bug made requests time out for as long as an overload lasted. Left to try: both attempts together, and ending the shedding when receipts become fast again.
