@@ -12,8 +12,12 @@
 
 **A failed call hid the copy.** A model showed with the real command that after a failed `init-host`, a copy went unnoticed, and a confirmed write then read back as absent. The call's own read had put the access time after the modification time, so `relatime` did not update it for 24 hours. `init-host` now sets it back before it renews the marker. The second case of that test failed without this. `aFailedCallKeepsTheFirstStart` had never reached the key, because its paths were not substituted; it does now.
 
-**What remains.** A copy that does not update the access time, as on a file system with `noatime`.
+**File systems that hide a copy.** Under `noatime` a copy left no trace. `init-host` now copies a temporary file beside the key, and asks for `--first-start` if that leaves the access time unchanged. Testing only the command's own read of the key was the first idea, and too weak: `cp` also leaves no trace on XFS, where it clones the file, and on an overlay. With the real command, the refusal agreed with the trace of `cp` on ext4, tmpfs, tmpfs with `noatime`, XFS and an overlay. `InitHostTest.aKeyThatWasCopiedUnderNoatimeIsNoFirstStart` failed without it. The Ansible role passes the option with `cordon_first_start`, which was run with a mock launcher.
+
+Always requiring `--first-start` was rejected. It would be in every installation script, and so in the command that rebuilds a host, where it hides the loss on every file system.
+
+**What remains.** A program that avoids the update on purpose, with `O_NOATIME` or from a snapshot of the file system: `aKeyThatWasCopiedWithTheNoatimeFlagIsNoFirstStart`, an expected failure. The key and its marker then equal those of a new key.
 
 **Test.** `InitHostTest.aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart` failed without the fix. The finder's script passes.
 
-**Cost.** A key that an earlier release generated, or whose file was moved or given another owner, needs `init-host --first-start` for its first start.
+**Cost.** A key that an earlier release generated, whose file was moved or given another owner, or that is on such a file system, needs `init-host --first-start` for its first start.

@@ -46,6 +46,8 @@
 
     - name: Run init-host
       ansible.builtin.shell:
-        cmd: "{{ cordon_launcher | quote }} init-host --genesis genesis.json --key host.key --output host && rm host.key"
+        cmd: >-
+          {{ cordon_launcher | quote }} init-host --genesis genesis.json --key host.key --output host
+          {{ '--first-start' if cordon_first_start | bool else '' }} && rm host.key
         chdir: "{{ cordon_home }}"
         creates: host/host.key

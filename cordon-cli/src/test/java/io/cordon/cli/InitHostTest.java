@@ -3,8 +3,10 @@ package io.cordon.cli;
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cordon.client.VerifiedState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.HostDirectory;
@@ -90,6 +92,40 @@ class InitHostTest {
     assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
   }
 
+  /** New files inherit the directory's attribute A, which has the effect of {@code noatime}. */
+  @Test
+  void aKeyThatWasCopiedUnderNoatimeIsNoFirstStart() throws Exception {
+    assumeTrue(runProgram("chattr", "+A", directory.toString()) == 0, "chattr +A is unsupported");
+    Path genesis = initializeCluster();
+    Path key = directory.resolve("host.key");
+    Files.copy(key, directory.resolve("cluster/hosts/h/host.key"));
+
+    String command = "init-host --genesis %s --key %s --output %s/rebuilt";
+    assertThat(runCommand(command, genesis, key, directory).assertExitCode(2).error())
+        .contains("does not update the access time", "--first-start");
+    assertThat(directory.resolve("rebuilt/data")).doesNotExist();
+    assertThat(initializeHost(genesis, "forced", " --first-start").resolve("data/first-start"))
+        .exists();
+    assertThat(initializeHost(genesis, "rebuilt", "").resolve("data/first-start")).doesNotExist();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A read with O_NOATIME changes no attribute of the key file",
+      messagePattern = "(?s).*marker of a first start.*")
+  void aKeyThatWasCopiedWithTheNoatimeFlagIsNoFirstStart() throws Exception {
+    Path genesis = initializeCluster();
+    Path key = directory.resolve("host.key");
+    Path copy = directory.resolve("cluster/hosts/h/host.key");
+    assertThat(runProgram("dd", "iflag=noatime", "if=" + key, "of=" + copy)).isZero();
+
+    runCommand("init-host --genesis %s --key %s --output %s/rebuilt", genesis, key, directory);
+
+    assertThat(directory.resolve("rebuilt/data/first-start"))
+        .as("marker of a first start")
+        .doesNotExist();
+  }
+
   @Test
   void aFailedCallKeepsTheFirstStart() throws IOException {
     Path genesis = initializeCluster();
@@ -125,6 +161,13 @@ class InitHostTest {
             output)
         .assertExitCode(0);
     return output;
+  }
+
+  private static int runProgram(String... command) throws IOException, InterruptedException {
+    return new ProcessBuilder(command)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
   }
 
   private static int findUnusedPort() throws IOException {

@@ -6,6 +6,8 @@ import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.UUID;
 
 /**
  * A file beside a new key, which says that no host directory has been written for it. It is not
@@ -38,11 +40,40 @@ public record UnusedKeyMarker(Path keyFile) {
 
   /** Call this before reading the key. It throws if a copy of the key may have run a manager. */
   void checkKeyUnread() throws IOException {
-    if (isPresent() && !readLine(1).equals(formatAccessTime())) {
-      throw new InvalidFileException(
-          keyFile,
-          "has been read since keygen, so a copy of it may have run a manager. If none has, pass --first-start; otherwise delete "
-              + getPath());
+    if (!isPresent()) {
+      return;
+    }
+    if (!readLine(1).equals(formatAccessTime())) {
+      throw createRefusal("has been read since keygen");
+    }
+    if (!isCopyDetectable()) {
+      throw createRefusal("is on a file system where a copy does not update the access time");
+    }
+  }
+
+  private InvalidFileException createRefusal(String reason) {
+    return new InvalidFileException(
+        keyFile,
+        "%s, so a copy of it may have run a manager. If none has, pass --first-start; otherwise delete %s"
+            .formatted(reason, getPath()));
+  }
+
+  /**
+   * Copies a temporary file beside the key. Its access time stays under {@code noatime}, and where
+   * {@code copy_file_range}, which {@code cp} uses too, clones the file or bypasses an overlay.
+   */
+  private boolean isCopyDetectable() throws IOException {
+    Path source = keyFile.toRealPath().resolveSibling(".probe-" + UUID.randomUUID());
+    Path copy = source.resolveSibling(source.getFileName() + ".copy");
+    try {
+      Files.setAttribute(
+          Files.writeString(source, "probe"), "lastAccessTime", FileTime.fromMillis(0));
+      Object storedTime = Files.getAttribute(source, "lastAccessTime");
+      Files.copy(source, copy);
+      return !Files.getAttribute(source, "lastAccessTime").equals(storedTime);
+    } finally {
+      Files.deleteIfExists(source);
+      Files.deleteIfExists(copy);
     }
   }
 
