@@ -8,7 +8,7 @@
 Under containment version 3, one of over 128 MiB exceeds the step limit. Class initializers and intrinsics have no check, because hosts differ in whether they run.
 
 **Tests.** That test, and `anOversizedArrayInsideTheJdkIsARejectionFromContainmentVersion3`.
-Three tests of `ServiceProcessTest` used such an array to exhaust the heap, and now retain many smaller ones. The failed service of `OperationsIT` throws the error. Their assertions are unchanged.
+Three tests of `ServiceProcessTest` and the failed service of `OperationsIT` used such an array to exhaust the heap, and now retain many smaller ones. Their assertions are unchanged.
 
 **Cost.** Writing the patch took 2.2 to 2.5 s of processor time instead of 1.8 to 2.3 s, in three alternating runs on a busy machine. Decoding every method had taken up to 3.9 s.
 

@@ -9,6 +9,7 @@ import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.setup.ManagerLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,25 @@ final class OperatedCluster implements AutoCloseable {
 
   void startManagers() {
     runCommand("cluster up --dir %s", root).assertExitCode(0);
+  }
+
+  /**
+   * Limits each service process to its minimum heap of 512 MiB. With the default options, their
+   * heaps can take a quarter of the machine's memory in all.
+   */
+  void startManagersWithSmallHeaps() throws IOException {
+    List<String> heapOptions = List.of("-Xmn64m", "-Xms160m", "-Xmx1g");
+    try (Stream<Path> hosts = Files.list(root.resolve("hosts"))) {
+      for (Path host : hosts.toList()) {
+        Process process =
+            new ProcessBuilder(ManagerLauncher.buildCommand(host, heapOptions))
+                .redirectErrorStream(true)
+                .redirectOutput(ManagerLauncher.getLogFile(host).toFile())
+                .start();
+        Files.writeString(host.resolve("manager.pid"), process.pid() + "\n");
+      }
+    }
+    runCommand("wait --genesis %s", genesis).assertExitCode(0);
   }
 
   @Override

@@ -426,9 +426,9 @@ class OperationsIT {
   }
 
   private void startClusterAndFailService(int replicaCount, int... hostCounts) throws IOException {
-    firstStep =
-        "(name.length == 1 ? 1 : java.util.Optional.<Integer>empty().orElseThrow(OutOfMemoryError::new))";
-    startClusterWithReplicas(/* objectCount= */ 1, replicaCount, hostCounts);
+    firstStep = "(name.length == 1 ? 1 : %s.size())".formatted(CounterJars.EXHAUST_HEAP);
+    initializeCluster(/* objectCount= */ 1, replicaCount, hostCounts);
+    cluster.startManagersWithSmallHeaps();
     Path key = cluster.root.resolve("clients/client-0000.key");
     assertThat(cluster.sendRequest(key, REQUEST).parseJson().at("/result/value").asInt())
         .isEqualTo(1);
@@ -456,10 +456,11 @@ class OperationsIT {
   }
 
   private void startCluster(int objectCount, int... hostCounts) throws IOException {
-    startClusterWithReplicas(objectCount, /* replicaCount= */ 4, hostCounts);
+    initializeCluster(objectCount, /* replicaCount= */ 4, hostCounts);
+    cluster.startManagers();
   }
 
-  private void startClusterWithReplicas(int objectCount, int replicaCount, int... hostCounts)
+  private void initializeCluster(int objectCount, int replicaCount, int... hostCounts)
       throws IOException {
     cluster = new OperatedCluster(directory.resolve("cluster"));
     CounterJars.buildJar(directory.resolve("v1.jar"), firstStep, "");
@@ -477,7 +478,6 @@ class OperationsIT {
             "{objects: %d, replicas: %d, clients: 1, inventory: hosts.csv, service: {jar: v1.jar}}"
                 .formatted(objectCount, replicaCount));
     runCommand("init --spec %s --output %s", spec, cluster.root).assertExitCode(0);
-    cluster.startManagers();
   }
 
   private String describeNewHost(String name) {
