@@ -223,3 +223,38 @@ By reading, each pattern matches only the assertion of its stated reason. These 
 | Snapshots of whole machines | The proof holds: the inputs equal those after a power cut |
 | Stopped clocks | The proof holds, and one real attempt failed |
 | Feigned restarts; a lie at a legacy height | Both exclude too little, and nobody wrongly. The proof for the first holds. |
+
+## From 489c700d to 9c60f6a0
+
+A model that wrote none of these changes read the whole diff of the 120 files of tests, fixtures, checkers and scripts that lost lines, and of every other test that lost lines from 215a96c5 on.
+It ran only the three tests of a failed service in `OperationsIT`. It found no laxer limit, timing, workload or seed beyond those above.
+
+| change | verdict |
+|---|---|
+| `OperationsIT`'s failed service threw an `OutOfMemoryError` itself (e9922167) | Weaker, and **restored**: it now fills a service process's heap of 512 MiB. The three tests passed once on four cores, and twice on two. Those managers start without `cluster up`, which cannot limit their heaps. |
+| The previous reviewer's edits (215a96c5): `OperationsIT`, `bin/attack-matrix`, `PlantedBugTest` | Stricter |
+| `InitHostTest` | Stricter: a second case, and the failed call must name its cause. Both cases are skipped under `noatime`. |
+| `WithholdingInTurnTest`, `PartialPartitionTest`, `EncryptionTest`, `RemovalDelayTest`, `ChangeHistoryStatusTest`, `ArchiveConfigurationIT` | As strict: steps moved into methods with the same values, for new cases |
+| `scenarios/honest/conditions.py`, `MemorySampler` | Stricter: the same fit and limits, and a limit on descriptors |
+| `NetworkNamespace`, `MemoryDisks`, the test kit's `FaultInjector` | As strict: `fill_disk` keeps its 1 GiB, and `soak-compaction` now has disks of 344 MiB |
+| All others | The verdicts above hold |
+
+### The promises
+
+It also read the manual's diff and its limits, and ran nothing for that. The conditions of P1 to P4 are no weaker than in 0.4.0. The [contradictions](bugs/document-contradictions.md) were settled, except two in the changelog of earlier releases and two on pages that are now corrected.
+
+| weaker than in 0.4.0 | recorded |
+|---|---|
+| A lie about a jar's height under 0.4.0 excludes nobody | As a known issue |
+| A pipe's cursor advances only at the end. The change history takes its quarter of a nearly full disk, and hosts need larger disks. A removed key stays valid for up to 20 s. | In the changelog |
+| A batch is safe to repeat for at most 30 minutes. A restore accepts an archive that ends before the backup in some objects. After a rollback, a correct member can be displaced. | Only in the manual; none loses a write |
+| A retired attester can cancel a pending exclusion. Batches grow until the disk's reserve while nothing settles. A dominant client gets a turn for each connection. | Only as limits |
+
+These bugs had no row in the known issues at 9c60f6a0, and neither had the last three above:
+
+- A replacement can miss the 30 s if its only spare domain is in purgatory. That is [part of the definition](bugs/spare-domain-in-purgatory.md) of a spare domain.
+- A jar under containment version 1 or 2 can still differ between hosts, and any jar through [a timed wait](bugs/host-reaches-jar.md#what-remains).
+- A [late bundled vote](bugs/stale-bundle-vote.md) can count for a copy that lacks the batch.
+- [Growth](bugs/receipt-after-readmissions.md) makes genuine receipts fail `verify`.
+- A host that catches up can lose its members.
+- One liar of a captured group [was not excluded](release-checks.md#the-attack-matrix) in 40 domains, and that run has not been repeated.

@@ -10,4 +10,4 @@
 
 **A failed attempt.** `PGPEncryptedData.verify` throws for AEAD packets. Their final tag is checked by reading the stream to its end.
 
-**Open.** A secret key with a Kyber subkey is still refused (`EncryptionTest`, an expected failure): the parser stops at that subkey, and then rejects its signature.
+**Fixed [later](unknown-openpgp-algorithms.md).** A secret key with a Kyber subkey was still refused: the parser stopped at that subkey, and then rejected its signature.

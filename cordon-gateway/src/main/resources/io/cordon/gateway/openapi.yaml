@@ -54,7 +54,7 @@ paths:
       operationId: getEpochs
       security: [{token: []}, {certificate: []}]
       responses:
-        "200": {description: "The epochs.json for every receipt so far. Some receipts of earlier releases also need verify --allow-unendorsed.", content: {application/json: {}}}
+        "200": {description: "The epochs.json for every receipt so far. Some receipts of earlier releases, and those from before growth that raised f by two, also need verify --allow-unendorsed.", content: {application/json: {}}}
         "401": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/Problem"}
   /v1/revoked-receipts:
