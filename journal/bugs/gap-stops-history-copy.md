@@ -12,4 +12,16 @@
 
 **Cost.** Up to four more searches for a long gap, each of a minute if a host is silent.
 
-**What remains.** No link names the blocks between that earlier one and the gap, so nobody can verify or copy them until the gap is filled. A wait for the history also ignores a holder that does not answer; that was not reproduced or changed.
+**What remains.** No link names the blocks between that earlier one and the gap, so nobody can verify or copy them until the gap is filled.
+
+## Removals ignored hosts that do not answer
+
+**Found by** a model, reading, and reproduced in unit tests. A removal passed although a remaining member did not answer, or the remaining holders had a gap that the removed host or a silent one could fill.
+
+**Fix.** Unless f + 1 remaining domains report the history complete, a removal waits in those cases, and is then refused without `--allow-loss`. Every silent host counts for a gap, because its blocks can name blocks that only the removed host has.
+
+**Test.** `ChangeHistoryCheckTest.aRemovalAwaitsASilentMemberUnlessACorrectHolderIsComplete`, `aRemovalAwaitsHoldersThatLackBlocksOfTheRemovedHost` and `aRemovalAwaitsASilentHostWhileTheHistoryHasAGap` fail without the fix.
+
+**Cost.** After a restore from an archive, the removal of a dead host needs `--allow-loss` for the restored objects until their gaps have expired.
+
+**Still open.** A copy with a gap has the same status as one on a host with `change_history_hours: 0`, so the rule for gaps applies only if some copy of any object is complete. `aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap` is the expected failure; a fix needs the difference in the status message. The certified state lists no learners, so a silent learner is not awaited. That matters only if all remaining members falsely report a complete history.

@@ -42,6 +42,13 @@ final class DrainCommand implements Callable<Integer> {
       description = "Further hosts that will stop, and that are drained with their own keys.")
   List<String> otherHostNames = new ArrayList<>();
 
+  @Option(
+      names = "--ignore-host",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Hosts whose copying of the change history is not awaited.")
+  List<String> ignoredHostNames = new ArrayList<>();
+
   @Option(names = "--cancel", description = "End the drain without a restart.")
   boolean cancel;
 
@@ -60,7 +67,7 @@ final class DrainCommand implements Callable<Integer> {
     try (SigningKey key = SigningKey.openKey(keyLocation);
         CordonClient client = genesis.connectToAllHosts()) {
       return output.printReport(
-          new HostDrainer(client, cancel, timeoutMs, output::printProgress)
+          new HostDrainer(client, cancel, ignoredHostNames, timeoutMs, output::printProgress)
               .drainHosts(hostNames, otherHostNames, key.createSigner(client.getCluster())));
     }
   }

@@ -23,7 +23,7 @@ final class WaitCommand implements Callable<Integer> {
       names = "--ignore-host",
       split = ",",
       paramLabel = "NAME",
-      description = "Hosts that are known to be down.")
+      description = "Hosts that are known to be down, or that never finish copying.")
   List<String> ignoredHosts = new ArrayList<>();
 
   @Option(

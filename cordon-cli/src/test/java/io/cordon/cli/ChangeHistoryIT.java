@@ -42,6 +42,13 @@ class ChangeHistoryIT {
           .contains(BLOCKER);
       assertThat(runCommand("wait --genesis %s --timeout 2", cluster.genesis).output())
           .contains(BLOCKER);
+      runCommand(
+              "drain --genesis %s --host %s --key %s --timeout 15 --ignore-host %s",
+              cluster.genesis,
+              members.get(1),
+              cluster.getHostDirectory(members.get(1)).resolve("host.key"),
+              String.join(",", listSpareHosts(cluster, members)))
+          .assertExitCode(0);
       Path actions =
           Files.writeString(directory.resolve("removal.yaml"), "remove_host: " + members.get(0));
       CompletableFuture<CommandResult> removal =
@@ -57,7 +64,8 @@ class ChangeHistoryIT {
         Files.delete(path);
       }
 
-      assertThat(removal.get(90, TimeUnit.SECONDS).assertExitCode(0).error()).contains(BLOCKER);
+      assertThat(removal.get(90, TimeUnit.SECONDS).assertExitCode(0).error())
+          .contains(BLOCKER, "--allow-loss 0");
       drainHost(cluster, members.get(1), 60).assertExitCode(0);
     }
   }
@@ -66,18 +74,24 @@ class ChangeHistoryIT {
   private static List<Path> blockChangeDirectories(OperatedCluster cluster, List<String> members)
       throws IOException {
     List<Path> paths =
-        cluster
-            .fetchStatus()
-            .path("hosts")
-            .valueStream()
-            .map(host -> host.path("name").asText())
-            .filter(name -> !members.contains(name))
+        listSpareHosts(cluster, members).stream()
             .map(name -> cluster.getHostDirectory(name).resolve("data/changes"))
             .toList();
     for (Path path : paths) {
       Files.createFile(path);
     }
     return paths;
+  }
+
+  private static List<String> listSpareHosts(OperatedCluster cluster, List<String> members)
+      throws IOException {
+    return cluster
+        .fetchStatus()
+        .path("hosts")
+        .valueStream()
+        .map(host -> host.path("name").asText())
+        .filter(name -> !members.contains(name))
+        .toList();
   }
 
   private static CommandResult drainHost(OperatedCluster cluster, String name, int timeoutSeconds) {

@@ -1,27 +1,56 @@
 package io.cordon.operations;
 
+import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE;
+import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE;
+import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED;
+
 import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Applies one {@link ChangeHistoryWait} to the statuses that a command polls. */
 public final class ChangeHistoryCheck {
-  private static final int MAX_NAMED_HOSTS = 10;
+  private static final int MAX_NAMED_HOSTS = 20;
+
+  /** The objects that block a command for one reason, and the hosts that cause it. */
+  private record Blocker(String reason, SortedSet<Integer> objects, SortedSet<Integer> hosts) {
+    String formatMessage(Roster roster) {
+      return "the change history of %d objects, such as object %d, %s %d hosts: %s"
+          .formatted(
+              objects.size(),
+              objects.first(),
+              reason,
+              hosts.size(),
+              hosts.stream()
+                  .limit(MAX_NAMED_HOSTS)
+                  .map(host -> roster.getHost(host).getName())
+                  .collect(Collectors.joining(" ")));
+    }
+  }
 
   private final ChangeHistoryWait wait = new ChangeHistoryWait();
   private final IntPredicate isCheckedObject;
 
+  /** Hostile hosts can report objects that do not exist, which {@code isCheckedObject} excludes. */
   public ChangeHistoryCheck(IntPredicate isCheckedObject) {
     this.isCheckedObject = isCheckedObject;
   }
@@ -29,39 +58,132 @@ public final class ChangeHistoryCheck {
   /** Returns nothing if the history is stored without the hosts that match {@code isLeaving}. */
   public List<String> listBlockers(
       Roster roster, Map<Integer, HostStatus> statuses, IntPredicate isLeaving) {
-    Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject = new TreeMap<>();
+    Blocker copying = findCopyingHosts(roster, groupCopies(statuses, isLeaving.negate()));
+    return copying.objects.isEmpty()
+        ? List.of()
+        : List.of(
+            copying.formatMessage(roster)
+                + "; if one never finishes, skip it with --ignore-host, and keep the disks of all other hosts");
+  }
+
+  /**
+   * Returns nothing if the removal of the hosts that match {@code isRemoved} loses no block. A
+   * removal is final, so without a correct complete copy it also awaits hosts that do not answer.
+   */
+  public List<String> listRemovalBlockers(
+      Roster roster,
+      IntFunction<View> getView,
+      Map<Integer, HostStatus> statuses,
+      IntPredicate isRemoved) {
+    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByObject =
+        groupCopies(statuses, isRemoved.negate());
+    Blocker copying = findCopyingHosts(roster, copiesByObject);
+    copiesByObject.values().removeIf(copies -> ChangeHistoryWait.hasCorrectCopy(roster, copies));
+    Blocker silent =
+        createBlocker(
+            "may be incomplete on members that do not answer, on",
+            copiesByObject,
+            (object, _) ->
+                getView.apply(object).getMembersList().stream()
+                    .map(Member::getHost)
+                    .filter(host -> !isRemoved.test(host) && !statuses.containsKey(host))
+                    .toList());
+    Blocker gaps = findGapSources(roster, copiesByObject, statuses, isRemoved);
+
+    List<String> messages = new ArrayList<>();
+    SortedSet<Integer> objects = new TreeSet<>();
+    for (Blocker blocker : List.of(copying, silent, gaps)) {
+      if (!blocker.objects.isEmpty()) {
+        objects.addAll(blocker.objects);
+        messages.add(blocker.formatMessage(roster));
+      }
+    }
+    if (!messages.isEmpty()) {
+      messages.add(
+          "a removed host may have the only copy of some changes, so try again when those hosts answer and have finished, or accept the loss with change prepare --allow-loss "
+              + objects.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
+    return messages;
+  }
+
+  private Blocker findCopyingHosts(
+      Roster roster, Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject) {
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return createBlocker(
+        "is being copied to",
+        copiesByObject,
+        (object, copies) -> wait.listAwaitedHosts(roster, object, copies, nowMs));
+  }
+
+  /**
+   * Finds the hosts that may fill a gap: removed ones that are complete, and all that are silent.
+   * Even a silent host that stays counts, because its blocks can name those of a removed host.
+   */
+  private Blocker findGapSources(
+      Roster roster,
+      Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject,
+      Map<Integer, HostStatus> statuses,
+      IntPredicate isRemoved) {
+    // With change_history_hours: 0, every copy has the same report as one with a gap.
+    boolean keepsHistory =
+        statuses.values().stream()
+            .anyMatch(status -> hasState(status.getReplicasList(), CHANGE_HISTORY_STATE_COMPLETE));
+    List<Integer> silentHosts =
+        IntStream.range(0, roster.getHostCount())
+            .filter(host -> roster.isActiveHost(host) && !statuses.containsKey(host))
+            .boxed()
+            .toList();
+    Map<Integer, Map<Integer, ReplicaStatus>> removedCopies = groupCopies(statuses, isRemoved);
+    return createBlocker(
+        "has a gap, whose blocks may be only on",
+        copiesByObject,
+        (object, copies) -> {
+          if (!keepsHistory || !hasState(copies.values(), CHANGE_HISTORY_STATE_UNAVAILABLE)) {
+            return List.of();
+          }
+          List<Integer> hosts = new ArrayList<>(silentHosts);
+          removedCopies.getOrDefault(object, Map.of()).entrySet().stream()
+              .filter(entry -> entry.getValue().getChangeHistory() == CHANGE_HISTORY_STATE_COMPLETE)
+              .forEach(entry -> hosts.add(entry.getKey()));
+          return hosts;
+        });
+  }
+
+  private static boolean hasState(Collection<ReplicaStatus> copies, ChangeHistoryState state) {
+    return copies.stream().anyMatch(copy -> copy.getChangeHistory() == state);
+  }
+
+  /** Returns the reports of the hosts that match {@code isIncluded}, by object and host. */
+  private SortedMap<Integer, Map<Integer, ReplicaStatus>> groupCopies(
+      Map<Integer, HostStatus> statuses, IntPredicate isIncluded) {
+    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByObject = new TreeMap<>();
     statuses.forEach(
         (host, status) -> {
           for (ReplicaStatus copy : status.getReplicasList()) {
-            if (!isLeaving.test(host)
+            if (isIncluded.test(host)
                 && isCheckedObject.test(copy.getObject())
-                && copy.getChangeHistory() != ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED) {
+                && copy.getChangeHistory() != CHANGE_HISTORY_STATE_UNSPECIFIED) {
               copiesByObject
                   .computeIfAbsent(copy.getObject(), _ -> new HashMap<>())
                   .put(host, copy);
             }
           }
         });
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    SortedSet<Integer> objects = new TreeSet<>();
-    SortedSet<Integer> hosts = new TreeSet<>();
+    return copiesByObject;
+  }
+
+  private static Blocker createBlocker(
+      String reason,
+      Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject,
+      BiFunction<Integer, Map<Integer, ReplicaStatus>, List<Integer>> listHosts) {
+    Blocker blocker = new Blocker(reason, new TreeSet<>(), new TreeSet<>());
     copiesByObject.forEach(
-        (object, copiesByHost) -> {
-          for (int host : wait.listAwaitedHosts(roster, object, copiesByHost, nowMs)) {
-            objects.add(object);
-            hosts.add(host);
+        (object, copies) -> {
+          for (int host : listHosts.apply(object, copies)) {
+            blocker.objects.add(object);
+            blocker.hosts.add(host);
           }
         });
-    if (objects.isEmpty()) {
-      return List.of();
-    }
-    String names =
-        hosts.stream()
-            .limit(MAX_NAMED_HOSTS)
-            .map(host -> roster.getHost(host).getName())
-            .collect(Collectors.joining(" "));
-    return List.of(
-        "the change history of %d objects, such as object %d, is being copied to %d hosts: %s"
-            .formatted(objects.size(), objects.first(), hosts.size(), names));
+    return blocker;
   }
 }

@@ -12,11 +12,14 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.View;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seven domains of two hosts, so that f is 2. */
 class ChangeHistoryCheckTest {
@@ -24,7 +27,7 @@ class ChangeHistoryCheckTest {
 
   private final Roster roster = TestCluster.newBuilder().setDomains(7, 2).build().getRoster();
   private final Map<Integer, ReplicaStatus> copiesByHost = new HashMap<>();
-  private final ChangeHistoryWait wait = new ChangeHistoryWait();
+  private ChangeHistoryWait wait = new ChangeHistoryWait();
 
   @Test
   void falseReportsOfFDomainsDoNotEndTheWait() {
@@ -46,9 +49,10 @@ class ChangeHistoryCheckTest {
     assertThat(listAwaitedHosts(Duration.ZERO)).isEmpty();
   }
 
-  @Test
-  void fDomainsThatReportNoProgressAreIgnoredAfterAMinute() {
-    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fDomainsThatReportNoProgressAreIgnoredAfterAMinute(boolean isReadiness) {
+    allowIgnoringLateHolders(isReadiness);
     setState(CHANGE_HISTORY_STATE_COPYING, 2, 3);
     assertThat(listAwaitedHosts(Duration.ZERO)).hasSize(2);
     assertThat(listAwaitedHosts(Duration.ofSeconds(60))).hasSize(2);
@@ -56,9 +60,10 @@ class ChangeHistoryCheckTest {
     assertThat(listAwaitedHosts(Duration.ofSeconds(61))).isEmpty();
   }
 
-  @Test
-  void aHolderThatReportsProgressIsAwaitedForAtMostADay() {
-    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderThatReportsProgressIsAwaitedForAtMostADay(boolean isReadiness) {
+    allowIgnoringLateHolders(isReadiness);
     setState(CHANGE_HISTORY_STATE_COPYING, 2);
     listAwaitedHosts(Duration.ZERO);
     copiesByHost.compute(getHost(2), (_, copy) -> copy.toBuilder().setMissingChangeMs(1).build());
@@ -68,9 +73,10 @@ class ChangeHistoryCheckTest {
   }
 
   /** A saturated host needs more than a day at this rate, unless the chain is short. */
-  @Test
-  void fDomainsThatCopySlowlyAreAwaitedUntilTheirProgressEnds() {
-    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fDomainsThatCopySlowlyAreAwaitedUntilTheirProgressEnds(boolean isReadiness) {
+    allowIgnoringLateHolders(isReadiness);
     setState(CHANGE_HISTORY_STATE_COPYING, 2, 3);
     for (Duration time = Duration.ZERO; time.toHours() < 1; time = time.plusSeconds(30)) {
       long missingMs = MISSING_MS - time.toMillis() * 3 / 2;
@@ -93,16 +99,14 @@ class ChangeHistoryCheckTest {
   void aCommandCountsNeitherLeavingHostsNorWaivedObjects() {
     setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2, 3);
     setState(CHANGE_HISTORY_STATE_COPYING, 4);
-    Map<Integer, HostStatus> statuses = new HashMap<>();
-    copiesByHost.forEach(
-        (host, copy) -> statuses.put(host, HostStatus.newBuilder().addReplicas(copy).build()));
+    Map<Integer, HostStatus> statuses = createStatuses();
     ChangeHistoryCheck check = new ChangeHistoryCheck(_ -> true);
 
     assertThat(check.listBlockers(roster, statuses, _ -> false)).isEmpty();
     assertThat(check.listBlockers(roster, statuses, host -> host == getHost(0)))
         .singleElement()
         .asString()
-        .endsWith("is being copied to 1 hosts: " + roster.getHost(getHost(4)).getName());
+        .contains("is being copied to 1 hosts: " + getHostName(4) + ";", "--ignore-host");
     assertThat(
             new ChangeHistoryCheck(object -> object != 0)
                 .listBlockers(roster, statuses, host -> host == getHost(0)))
@@ -110,9 +114,84 @@ class ChangeHistoryCheckTest {
   }
 
   @Test
+  void aRemovalNamesTheCopyingHoldersAndTheObjectsToWaive() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2);
+    setState(CHANGE_HISTORY_STATE_COPYING, 3);
+
+    assertThat(formatRemovalBlockers(createStatuses()))
+        .contains("is being copied to 1 hosts: " + getHostName(3))
+        .endsWith("--allow-loss 0");
+  }
+
+  @Test
+  void aRemovalAwaitsASilentMemberUnlessACorrectHolderIsComplete() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.remove(getHost(3));
+    assertThat(formatRemovalBlockers(statuses))
+        .contains("do not answer, on 1 hosts: " + getHostName(3))
+        .endsWith("--allow-loss 0");
+
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 4);
+    statuses = createStatuses();
+    statuses.remove(getHost(3));
+
+    assertThat(formatRemovalBlockers(statuses)).isEmpty();
+  }
+
+  @Test
+  void aRemovalAwaitsHoldersThatLackBlocksOfTheRemovedHost() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0);
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 1, 2, 3);
+
+    assertThat(formatRemovalBlockers(createStatuses()))
+        .contains("has a gap, whose blocks may be only on 1 hosts: " + getHostName(0));
+  }
+
+  /** The blocks of the host that stays can name blocks that only the removed host has. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void aRemovalAwaitsASilentHostWhileTheHistoryHasAGap(int silentDomain) {
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 0, 1, 2, 3);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    ReplicaStatus otherCopy =
+        ReplicaStatus.newBuilder()
+            .setObject(1)
+            .setChangeHistory(CHANGE_HISTORY_STATE_COMPLETE)
+            .build();
+    statuses.put(getHost(5), HostStatus.newBuilder().addReplicas(otherCopy).build());
+    assertThat(formatRemovalBlockers(statuses)).isEmpty();
+
+    statuses.remove(getHost(silentDomain));
+
+    assertThat(formatRemovalBlockers(statuses))
+        .contains("has a gap, whose blocks may be only on 1 hosts: " + getHostName(silentDomain));
+  }
+
+  @Test
   @ExpectedFailure(
-      reason = "Their reports equal those of hostile holders that feign progress",
-      messagePattern = "(?s).*awaited slow holders.*")
+      reason = "The reports equal those of a cluster that keeps no history",
+      messagePattern = "(?s).*removal blockers.*")
+  void aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap() {
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 1, 2, 3);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.remove(getHost(0));
+
+    assertThat(formatRemovalBlockers(statuses)).as("removal blockers").contains("has a gap");
+  }
+
+  /** The complete holders can be hostile, and a correct one pauses while its disk lacks space. */
+  @Test
+  void stalledHoldersAreAwaitedWhileOnlyFDomainsAreComplete() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+    setState(CHANGE_HISTORY_STATE_COPYING, 2, 3);
+    listAwaitedHosts(Duration.ZERO);
+
+    assertThat(listAwaitedHosts(Duration.ofSeconds(61))).hasSize(2);
+    assertThat(listAwaitedHosts(Duration.ofDays(30))).hasSize(2);
+  }
+
+  @Test
   void correctHoldersThatNeedMoreThanADayAreAwaited() {
     reportProgressUntil(Duration.ofHours(25));
 
@@ -138,6 +217,43 @@ class ChangeHistoryCheckTest {
       copiesByHost.replaceAll((_, copy) -> copy.toBuilder().setMissingChangeMs(missingMs).build());
       listAwaitedHosts(time);
     }
+  }
+
+  /** A command requires f + 1 complete domains, and readiness one. */
+  private void allowIgnoringLateHolders(boolean isReadiness) {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1);
+    if (isReadiness) {
+      wait = ChangeHistoryWait.createForReadiness();
+    } else {
+      setState(CHANGE_HISTORY_STATE_COMPLETE, 4);
+    }
+  }
+
+  /** Every host answers. */
+  private Map<Integer, HostStatus> createStatuses() {
+    Map<Integer, HostStatus> statuses = new HashMap<>();
+    for (int host = 0; host < roster.getHostCount(); host++) {
+      statuses.put(host, HostStatus.getDefaultInstance());
+    }
+    copiesByHost.forEach(
+        (host, copy) -> statuses.put(host, HostStatus.newBuilder().addReplicas(copy).build()));
+    return statuses;
+  }
+
+  /** Domains 0 to 3 have the members of object 0, and the one of domain 0 is removed. */
+  private String formatRemovalBlockers(Map<Integer, HostStatus> statuses) {
+    View.Builder view = View.newBuilder();
+    for (int domain = 0; domain < 4; domain++) {
+      view.addMembersBuilder().setHost(getHost(domain));
+    }
+    return String.join(
+        "; ",
+        new ChangeHistoryCheck(object -> object == 0)
+            .listRemovalBlockers(roster, _ -> view.build(), statuses, host -> host == getHost(0)));
+  }
+
+  private String getHostName(int domain) {
+    return roster.getHost(getHost(domain)).getName();
   }
 
   private void setState(ChangeHistoryState state, int... domains) {

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * copying it.
  *
  * <p>A hostile holder can claim to copy for ever. So holders that report no progress count as
- * faulty, and the wait ignores those of up to f domains if another holder has finished.
+ * faulty, and the wait ignores those of up to f domains. They can be correct, so a command ignores
+ * them only if a correct holder is complete.
  */
 public final class ChangeHistoryWait {
   private static final long PROGRESS_TIMEOUT_MS = Duration.ofMinutes(1).toMillis();
@@ -27,12 +28,30 @@ public final class ChangeHistoryWait {
   private record Progress(long timeMs, long missingMs) {}
 
   private final Map<Copy, Progress> progressByCopy = new HashMap<>();
+  private final boolean requiresCorrectCopy;
   private long startTimeMs = Long.MAX_VALUE;
 
+  /** Creates the wait of a command, for which operators can name holders or objects to skip. */
+  public ChangeHistoryWait() {
+    this(/* requiresCorrectCopy= */ true);
+  }
+
+  private ChangeHistoryWait(boolean requiresCorrectCopy) {
+    this.requiresCorrectCopy = requiresCorrectCopy;
+  }
+
+  /** Readiness has no override, so it ignores late holders once any other holder has finished. */
+  public static ChangeHistoryWait createForReadiness() {
+    return new ChangeHistoryWait(/* requiresCorrectCopy= */ false);
+  }
+
   public static boolean hasEnoughCopies(Roster roster, Map<Integer, ReplicaStatus> copiesByHost) {
-    List<Integer> hosts =
-        listHosts(roster, copiesByHost, ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE);
-    return countDomains(roster, hosts) >= roster.getMaxFaulty() + 2;
+    return countCompleteDomains(roster, copiesByHost) >= roster.getMaxFaulty() + 2;
+  }
+
+  /** Returns whether f + 1 domains, and so a correct one, report the history complete. */
+  public static boolean hasCorrectCopy(Roster roster, Map<Integer, ReplicaStatus> copiesByHost) {
+    return countCompleteDomains(roster, copiesByHost) > roster.getMaxFaulty();
   }
 
   /**
@@ -58,7 +77,7 @@ public final class ChangeHistoryWait {
             .anyMatch(state -> !listHosts(roster, copiesByHost, state).isEmpty());
     boolean areFaulty =
         areAllLate
-            && hasFinishedHost
+            && (requiresCorrectCopy ? hasCorrectCopy(roster, copiesByHost) : hasFinishedHost)
             && countDomains(roster, copyingHosts) <= roster.getMaxFaulty();
     return areFaulty || hasEnoughCopies(roster, copiesByHost) ? List.of() : copyingHosts;
   }
@@ -84,6 +103,12 @@ public final class ChangeHistoryWait {
         .filter(roster::isActiveHost)
         .sorted()
         .toList();
+  }
+
+  private static long countCompleteDomains(
+      Roster roster, Map<Integer, ReplicaStatus> copiesByHost) {
+    return countDomains(
+        roster, listHosts(roster, copiesByHost, ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE));
   }
 
   private static long countDomains(Roster roster, List<Integer> hosts) {

@@ -104,21 +104,29 @@ public record ChangeChecks(boolean force) {
     }
     IntPredicate isRemoved = host -> current.isActiveHost(host) && !planned.isActiveHost(host);
     ChangeHistoryCheck check =
-        new ChangeHistoryCheck(object -> !change.getAllowLossOfObjectsList().contains(object));
-    List<String> blockers = check.listBlockers(current, statuses, isRemoved);
+        new ChangeHistoryCheck(
+            object ->
+                client.getCluster().isKnownObject(object)
+                    && !change.getAllowLossOfObjectsList().contains(object));
+    List<String> blockers =
+        check.listRemovalBlockers(
+            current, object -> context.objects().get(object).view(), statuses, isRemoved);
     if (blockers.isEmpty() || IntStream.range(0, current.getHostCount()).noneMatch(isRemoved)) {
       return false;
     }
     progress.accept(
-        "Waiting up to %d s: %s".formatted(HISTORY_TIMEOUT.toSeconds(), blockers.getFirst()));
+        "Waiting up to %d s: %s"
+            .formatted(HISTORY_TIMEOUT.toSeconds(), String.join("; ", blockers)));
     for (long startNs = System.nanoTime(); !blockers.isEmpty(); ) {
       if (System.nanoTime() - startNs >= HISTORY_TIMEOUT.toNanos()) {
-        throw new IOException(
-            blockers.getFirst()
-                + "; a removed host may have the only copy of some blocks, so try again later, or accept their loss with change prepare --allow-loss");
+        throw new IOException(String.join("; ", blockers));
       }
       sleepPollInterval();
-      blockers = check.listBlockers(current, client.queryHosts(HOST_TIMEOUT_MS), isRemoved);
+      // A silent member can be replaced meanwhile.
+      VerifiedState state = client.fetchStatus(CHECKPOINT_TIMEOUT.toMillis());
+      blockers =
+          check.listRemovalBlockers(
+              current, state::getView, client.queryHosts(HOST_TIMEOUT_MS), isRemoved);
     }
     return true;
   }

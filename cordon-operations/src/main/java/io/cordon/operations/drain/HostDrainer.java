@@ -20,9 +20,17 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Starts or cancels a drain, and waits for its effect. */
+/**
+ * Starts or cancels a drain, and waits for its effect.
+ *
+ * @param ignoredHostNames the hosts whose copying of the change history is not awaited
+ */
 public record HostDrainer(
-    CordonClient client, boolean cancel, long timeoutMs, Consumer<String> progress) {
+    CordonClient client,
+    boolean cancel,
+    List<String> ignoredHostNames,
+    long timeoutMs,
+    Consumer<String> progress) {
   private static final long QUERY_TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 250;
 
@@ -73,7 +81,7 @@ public record HostDrainer(
     client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
     List<String> previous = List.of();
     while (true) {
       Blockers current = fetchBlockers(history, hosts, stoppingHosts, startTimeMs);
@@ -121,12 +129,11 @@ public record HostDrainer(
     MissingCopies copies =
         new MissingCopies(
             client.getCluster().getParameters(), state.getRoster(), state.getGlobalState(), views);
-    List<Integer> drainingHosts = state.getGlobalState().getDrainingHostsList();
+    List<Integer> skippedHosts = new ArrayList<>(stoppingHosts);
+    skippedHosts.addAll(state.getGlobalState().getDrainingHostsList());
+    ignoredHostNames.forEach(name -> state.getRoster().findHost(name).ifPresent(skippedHosts::add));
     List<String> historyBlockers =
-        history.listBlockers(
-            state.getRoster(),
-            statuses,
-            host -> stoppingHosts.contains(host) || drainingHosts.contains(host));
+        history.listBlockers(state.getRoster(), statuses, skippedHosts::contains);
     return permanent.isEmpty()
         ? new Blockers(
             Stream.concat(

@@ -56,7 +56,7 @@ public record StatusQueries(CordonClient client) {
   public Report waitUntilHealthy(List<String> ignoredHosts, long timeoutMs)
       throws InterruptedException {
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
     List<String> problems = fetchProblems(history, ignoredHosts, timeoutMs);
     while (!problems.isEmpty() && System.nanoTime() - endNs < 0) {
       Thread.sleep(POLL_INTERVAL_MS);

@@ -39,7 +39,7 @@ final class ChangeStatusPoller {
   }
 
   private final ReplicaContext context;
-  private final ChangeHistoryWait wait = new ChangeHistoryWait();
+  private final ChangeHistoryWait wait = ChangeHistoryWait.createForReadiness();
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
   private final BitSet storedObjects = new BitSet();
 
