@@ -35,6 +35,11 @@ public final class ChangeDirectory implements ChangeDisk {
     return computeCapacityBytes(Files.getFileStore(dataDirectory));
   }
 
+  @Override
+  public long getUsableBytes() throws IOException {
+    return Files.getFileStore(dataDirectory).getUsableSpace();
+  }
+
   /**
    * The free space does not count, because one cause can fill the disks of all holders. A file
    * system that reports no size sets no limit.

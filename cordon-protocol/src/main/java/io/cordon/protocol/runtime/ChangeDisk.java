@@ -12,4 +12,7 @@ public interface ChangeDisk {
 
   /** Returns the size limit of the files. It blocks. */
   long getCapacityBytes() throws IOException;
+
+  /** Returns the free space of the file system. It blocks. */
+  long getUsableBytes() throws IOException;
 }

@@ -28,6 +28,8 @@ final class ChangeFile {
   private static final int MAX_SPAN_RUNS = 1 << 10;
   private static final int MAX_RUNS = 1 << 17;
 
+  record SpanRange(int object, long firstSequence, long lastSequence) {}
+
   private final String blocksName;
   private final String indexName;
   private final Map<Integer, List<ChangeSpan.Builder>> unsealedSpansByObject = new TreeMap<>();
@@ -44,11 +46,15 @@ final class ChangeFile {
 
   /** Describes the file in {@code sizesByName}, or else a new one. */
   ChangeFile(long number, Map<String, Long> sizesByName) {
-    blocksName = HexFormat.of().toHexDigits(number) + BLOCKS_SUFFIX;
+    blocksName = formatName(number);
     indexName = HexFormat.of().toHexDigits(number) + ".index";
     blockBytes = sizesByName.getOrDefault(blocksName, 0L);
     indexBytes = sizesByName.getOrDefault(indexName, 0L);
     loaded = blockBytes == 0;
+  }
+
+  static String formatName(long number) {
+    return HexFormat.of().toHexDigits(number) + BLOCKS_SUFFIX;
   }
 
   /** Reads the index or, without a valid one, the undamaged runs. It can be repeated. */
@@ -177,9 +183,7 @@ final class ChangeFile {
         row < index.getObjectsCount() && index.getObjects(row) == object;
         row++) {
       if (index.getFirstSequences(row) <= sequence && sequence <= index.getLastSequences(row)) {
-        long offset = (long) ChangeRecords.getFramedSize(index) + index.getSpanOffsets(row);
-        if (ChangeRecords.readRecord(files, indexName, offset, indexBytes, ChangeSpan.parser())
-            instanceof ChangeSpan span) {
+        if (readSpan(files, row) instanceof ChangeSpan span) {
           spans.add(span);
         } else {
           indexDamaged = true;
@@ -188,6 +192,41 @@ final class ChangeFile {
       }
     }
     return spans;
+  }
+
+  /** Returns the ranges of all spans, for each object in the order of their creation. */
+  List<SpanRange> listSpanRanges() {
+    List<SpanRange> ranges = new ArrayList<>();
+    unsealedSpansByObject.forEach(
+        (object, spans) ->
+            spans.forEach(
+                span ->
+                    ranges.add(
+                        new SpanRange(object, span.getFirstSequence(), span.getLastSequence()))));
+    for (int row = 0; row < index.getObjectsCount(); row++) {
+      ranges.add(
+          new SpanRange(
+              index.getObjects(row), index.getFirstSequences(row), index.getLastSequences(row)));
+    }
+    return ranges;
+  }
+
+  /** Returns all spans, or throws if one is damaged. */
+  List<ChangeSpanOrBuilder> readSpans(StoreFiles files) throws IOException {
+    List<ChangeSpanOrBuilder> spans = new ArrayList<>();
+    unsealedSpansByObject.values().forEach(spans::addAll);
+    for (int row = 0; row < index.getObjectsCount(); row++) {
+      if (!(readSpan(files, row) instanceof ChangeSpan span)) {
+        throw new IOException("span " + row + " of " + indexName + " is damaged");
+      }
+      spans.add(span);
+    }
+    return spans;
+  }
+
+  private @Nullable ChangeSpan readSpan(StoreFiles files, int row) throws IOException {
+    long offset = (long) ChangeRecords.getFramedSize(index) + index.getSpanOffsets(row);
+    return ChangeRecords.readRecord(files, indexName, offset, indexBytes, ChangeSpan.parser());
   }
 
   /** Returns the run of {@code span} that has {@code sequence}, or null if it is damaged. */
@@ -205,7 +244,8 @@ final class ChangeFile {
     return readRun(files, offset);
   }
 
-  private @Nullable ChangeRun readRun(StoreFiles files, long offset) throws IOException {
+  /** Returns null if the run is damaged. */
+  @Nullable ChangeRun readRun(StoreFiles files, long offset) throws IOException {
     return ChangeRecords.readRecord(files, blocksName, offset, blockBytes, ChangeRun.parser());
   }
 
@@ -236,7 +276,7 @@ final class ChangeFile {
     runCount++;
   }
 
-  private static ByteBuffer encodeRecords(List<? extends MessageLite> records) {
+  static ByteBuffer encodeRecords(List<? extends MessageLite> records) {
     ByteBuffer bytes =
         ByteBuffer.allocate(records.stream().mapToInt(ChangeRecords::getFramedSize).sum());
     records.forEach(record -> ChangeRecords.writeRecord(record, bytes));

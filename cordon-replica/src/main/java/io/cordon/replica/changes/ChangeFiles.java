@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,6 +42,9 @@ final class ChangeFiles {
    */
   private static final int MIN_FILE_COUNT = 16;
 
+  /** A split temporarily takes at most this fraction of the free space. */
+  private static final int SPLIT_SPACE_DIVISOR = 4;
+
   /** To stay within its capacity, this process has deleted blocks up to {@code evictionTimeMs}. */
   record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
 
@@ -58,9 +62,13 @@ final class ChangeFiles {
   private final List<ChangeFile> files = new ArrayList<>();
   private final Output executedOutput = new Output();
   private final Map<Integer, Output> copiedOutputsByObject = new TreeMap<>();
+  private final MixedFiles mixedFiles = new MixedFiles();
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
   private long evictionTimeMs;
+
+  /** The smallest size of the files since they have exceeded the capacity. */
+  private long minExcessiveBytes = Long.MAX_VALUE;
 
   ChangeFiles(ChangeDisk disk) {
     this.disk = disk;
@@ -136,15 +144,7 @@ final class ChangeFiles {
           deleteFile(store, file);
         }
       }
-      while (exceedsCapacity()) {
-        ChangeFile oldest = files.getFirst();
-        LOG.warn(
-            "Deleting the change file {} within its retention: the history exceeds {} bytes",
-            oldest.getName(),
-            capacityBytes);
-        deleteFile(store, oldest);
-        evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
-      }
+      deleteExcessFiles(store);
       copiedOutputsByObject.values().removeIf(output -> isExpired(output, logTimeMs));
       Set<ChangeFile> openFiles =
           streamOutputs().flatMap(output -> Stream.ofNullable(output.openFile)).collect(toSet());
@@ -154,6 +154,70 @@ final class ChangeFiles {
         }
       }
       return measureUsage();
+    }
+  }
+
+  /**
+   * Deletes the oldest files, and first splits each mixed one that has older blocks. Writes wait
+   * meanwhile, so after {@link #MAX_FILE_BYTES} of splits the next maintenance continues, unless
+   * the files have grown by a sixteenth of the capacity since their smallest size above it.
+   */
+  private void deleteExcessFiles(StoreFiles store) throws IOException {
+    long maxPartBytes = Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT) / MIN_FILE_COUNT;
+    long splitBytes = 0;
+    while (exceedsCapacity()) {
+      minExcessiveBytes = Math.min(minExcessiveBytes, countLoadedBytes());
+      files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
+      ChangeFile oldest = files.getFirst();
+      if (mixedFiles.findOlderFile(store, files, oldest, 2 * maxPartBytes)
+          instanceof ChangeFile mixed) {
+        if (splitBytes < MAX_FILE_BYTES) {
+          splitBytes += trySplitFile(store, mixed, maxPartBytes) ? mixed.getByteCount() : 0;
+          continue;
+        } else if (countLoadedBytes() - minExcessiveBytes <= capacityBytes / MIN_FILE_COUNT) {
+          return;
+        }
+      }
+      LOG.warn(
+          "Deleting the change file {} within its retention: the history exceeds {} bytes",
+          oldest.getName(),
+          capacityBytes);
+      deleteFile(store, oldest);
+      evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
+    }
+    minExcessiveBytes = Long.MAX_VALUE;
+  }
+
+  /** The file is deleted only when its parts are durable, so a crash can at most duplicate it. */
+  private boolean trySplitFile(StoreFiles store, ChangeFile file, long maxPartBytes) {
+    try {
+      long usableBytes = disk.getUsableBytes();
+      if (file.getByteCount() > usableBytes / SPLIT_SPACE_DIVISOR) {
+        throw new IOException("the disk has only " + usableBytes + " free bytes");
+      }
+      List<String> partNames = MixedFiles.writeParts(store, file, maxPartBytes);
+      Map<String, Long> sizesByName = store.listFiles();
+      for (String partName : partNames) {
+        long number = nextNumber++;
+        String name = ChangeFile.formatName(number);
+        store.renameFile(partName, name);
+        files.add(
+            new ChangeFile(
+                number, Map.of(name, Objects.requireNonNull(sizesByName.get(partName)))));
+        files.getLast().loadFile(store);
+        mixedFiles.excludeFile(files.getLast());
+      }
+      store.syncDirectory();
+      deleteFile(store, file);
+      return true;
+    } catch (IOException e) {
+      LOG.warn(
+          "The change file {} cannot be split, so newer blocks are deleted before its oldest: {}",
+          file.getName(),
+          e.getMessage());
+      mixedFiles.excludeFile(file);
+      MixedFiles.tryDeleteParts(store);
+      return false;
     }
   }
 
@@ -286,6 +350,7 @@ final class ChangeFiles {
     }
     file.deleteFile(store);
     files.remove(file);
+    mixedFiles.removeFile(file);
   }
 
   private Usage measureUsage() {
@@ -295,8 +360,11 @@ final class ChangeFiles {
 
   /** A file that is not loaded may be the oldest, so it must displace no other. */
   private boolean exceedsCapacity() {
-    return files.stream().filter(ChangeFile::isLoaded).mapToLong(ChangeFile::getByteCount).sum()
-        > capacityBytes;
+    return countLoadedBytes() > capacityBytes;
+  }
+
+  private long countLoadedBytes() {
+    return files.stream().filter(ChangeFile::isLoaded).mapToLong(ChangeFile::getByteCount).sum();
   }
 
   private StoreFiles openStore() throws IOException {
@@ -309,6 +377,7 @@ final class ChangeFiles {
   private void loadFiles() throws IOException {
     Map<String, Long> sizesByName;
     try (StoreFiles store = disk.openFiles()) {
+      MixedFiles.tryDeleteParts(store);
       sizesByName = new TreeMap<>(store.listFiles());
     }
     nextNumber = 0;

@@ -2,7 +2,6 @@ package io.cordon.replica.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedChangeDisk;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -344,9 +343,6 @@ class ChangeStoreTest {
 
   /** Release 0.4.0 appended copied blocks to the file of the executed ones. */
   @Test
-  @ExpectedFailure(
-      reason = "Files are deleted whole, in the order of their newest blocks",
-      messagePattern = "(?s).*expiry time.*")
   void filesWithCopiedAndExecutedBlocksLoseTheOldestBlocksFirst() {
     disk.capacityBytes = 200_000;
     for (int step = 0; step < 100 && store.getExpiryTimeMs() <= 0; step++) {
