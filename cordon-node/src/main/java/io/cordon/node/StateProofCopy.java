@@ -3,6 +3,7 @@ package io.cordon.node;
 import com.google.protobuf.ByteString;
 import io.cordon.node.proto.FeedMessage;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.CommitStatement;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateProofCopy {
   private static final StorageKey KEY = new StorageKey(Table.STATE_PROOF, 0, 0);
-  private static final long CHECK_INTERVAL_MS = 2_000;
   private static final long MAX_AGE_MS = TimeUnit.HOURS.toMillis(1);
 
   private record Version(long epoch, long operatorSequence) {}
@@ -49,7 +49,7 @@ final class StateProofCopy {
   }
 
   void start() {
-    environment.scheduleRepeating(CHECK_INTERVAL_MS, this::requestIfOutdated);
+    environment.scheduleRepeating(Limits.STATE_PROOF_CHECK_INTERVAL_MS, this::requestIfOutdated);
   }
 
   void onUpdate() {

@@ -63,6 +63,10 @@ public record ChangeSubmitter(
               + sequence
               + " was applied, from the copy of another call or of a host; do not repeat it");
     }
+    if (error.isEmpty()) {
+      new ChangePropagation(client, progress)
+          .waitForHosts(client.findDetailedState().orElseThrow());
+    }
     return new Report(
         Json.createObject()
             .put("sequence", sequence)

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.BackupRequest;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorAction;
@@ -73,13 +75,24 @@ class BackupWithoutValidatorTest {
     assertProofHasRevocation(standby);
   }
 
-  /** {@code change submit} reports success once a standby has certified the change. */
+  @Test
+  void theHostHasStoredAnOperatorChangeAfterTheSubmittersWait() {
+    startCluster();
+    checkChangeAfterSubmittersWait();
+  }
+
   @Test
   @ExpectedFailure(
-      reason = "A host asks for the certified state of a change only every 2 s",
+      reason = "No status of a host shows that it has synced the certified state of a change",
       messagePattern = "(?s).*client overrides.*")
-  void theHostHasAnOperatorChangeOnceThatIsCertified() {
+  void aHostWithASlowDiskHasStoredAnOperatorChangeAfterTheSubmittersWait() {
     startCluster();
+    host.getSnapshotStorage().setSyncLatency(Latency.ofMs(3_500, 3_500));
+    checkChangeAfterSubmittersWait();
+  }
+
+  /** Follows the steps of {@code change submit}, and then cuts the power of the domain. */
+  private void checkChangeAfterSubmittersWait() {
     simulation.faults.sendOperatorChange(
         OperatorAction.newBuilder()
             .setPutClient(keys.getGenesis().getClients(0).toBuilder().setRevoked(true))
@@ -88,7 +101,15 @@ class BackupWithoutValidatorTest {
       simulation.runForMs(50);
     }
     assertThat(queryClientOverrides(standby)).hasSize(1);
+    long commitIndex = standby.getHandler(Node.class).getStatus().getCommitIndex();
+    assertThat(
+            simulation.cluster.runUntil(
+                () -> host.getHandler(Node.class).getStatus().getCommitIndex() >= commitIndex,
+                5_000))
+        .isTrue();
+    simulation.runForMs(Limits.STATE_PROOF_CHECK_INTERVAL_MS + Limits.STATE_PROOF_TRANSFER_MS);
     standby.crash();
+    restartWithDurableWrites();
 
     assertThat(queryClientOverrides(host)).as("client overrides").hasSize(1);
   }
