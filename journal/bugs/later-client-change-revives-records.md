@@ -14,6 +14,8 @@
 
 **Changes under 0.4.0.** A model found by reading that the list lacked a change of the retention before the upgrade, so that a change of clients afterwards hid it. The activation of version 5 now lists the service, with the time of the last change. `RetentionChangeTest.aServiceChangeOfVersion4IsListedAfterALaterChangeOfClients` failed without that. It tests the cluster state that the restore reads, and no restore.
 
-**Still open.** If the clients changed under 0.4.0 too, no state has the time of the retention's change: `aServiceChangeOfVersion4IsListedAfterAChangeOfClientsUnderThatVersion`. Refusing such a `--until` was rejected, because no restore to that time would remain.
+**Clients that changed under 0.4.0 too.** No state then has the time of the retention's change, and the restore used the backup's retention. It now refuses `--until` if several changes may precede version 5, and the next block or state after that time has another service, or a horizon that the known retention does not explain. A refusal had been rejected at first, because no restore to that time would remain. But the last time with known settings has the same writes, so the message names it. The check is conservative: with a backup of 0.4.0, it cannot tell whether the first listed change preceded the upgrade.
+
+`ReleasedArchiveTest.aTimeWithAnUnknownRetentionIsRefusedInFavorOfTheLastWrite` restores files that the real 0.4.0 wrote, and failed without this. It replaces the expected failure `aServiceChangeOfVersion4IsListedAfterAChangeOfClientsUnderThatVersion`, which asked for a time that no state has.
 
 **Cost.** About 80 bytes of cluster state for each `set_service`.

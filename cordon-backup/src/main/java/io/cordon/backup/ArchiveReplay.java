@@ -51,6 +51,10 @@ public final class ArchiveReplay implements RestoreSource {
   private final Set<Integer> writerIds = new HashSet<>();
   private ChangeBlock latestBlock = ChangeBlock.getDefaultInstance();
 
+  /** The service and the horizon of the earliest block after {@code untilMs}. */
+  private ServiceChange nextBlockService =
+      ServiceChange.newBuilder().setLogTimeMs(Long.MAX_VALUE).build();
+
   /** Without {@code untilMs}, each of {@code objects} gets all of its proven changes. */
   public ArchiveReplay(
       BackupDirectory backups,
@@ -112,8 +116,7 @@ public final class ArchiveReplay implements RestoreSource {
     if (serviceState.findLastServiceChange(configTimeMs, limitMs).orElse(null)
         instanceof ServiceChange change) {
       // An idle object has not stored the horizon that this retention gave.
-      long retentionMs =
-          CertifiedSnapshot.loadService(change.getService(), catalog).findRetentionMs().orElse(0);
+      long retentionMs = loadRetentionMs(change.getService());
       config
           .setService(change.getService())
           .setMinHorizonMs(Math.max(change.getMinHorizonMs(), getEndTimeMs() - retentionMs));
@@ -124,6 +127,13 @@ public final class ArchiveReplay implements RestoreSource {
       config
           .setService(latestBlock.getService())
           .setMinHorizonMs(Math.max(config.getMinHorizonMs(), latestBlock.getHorizonMs()));
+    }
+    long knownTimeMs = Math.max(configTimeMs, latestBlock.getLogTimeMs());
+    if (serviceState.findUntimedServiceChange(saved.newestSnapshot().reader()).orElse(null)
+            instanceof ServiceChange untimed
+        && knownTimeMs < limitMs
+        && limitMs < untimed.getLogTimeMs()) {
+      checkServiceUnchanged(config.build(), knownTimeMs, untimed);
     }
     return new Configuration(
         newest.newestSnapshot(),
@@ -187,6 +197,36 @@ public final class ArchiveReplay implements RestoreSource {
     newerObjects.forEach(cursors::remove);
   }
 
+  /**
+   * Throws unless the first record of the service after {@code untilMs} agrees with {@code config},
+   * which was in force at {@code knownTimeMs}. A retention that was lower in between shows in the
+   * horizon.
+   */
+  private void checkServiceUnchanged(
+      ExecutionConfig config, long knownTimeMs, ServiceChange untimed) {
+    ServiceChange next =
+        nextBlockService.getLogTimeMs() < untimed.getLogTimeMs() ? nextBlockService : untimed;
+    long maxHorizonMs =
+        Math.max(
+            config.getMinHorizonMs(), next.getLogTimeMs() - loadRetentionMs(config.getService()));
+    if (!next.getService().equals(config.getService()) || next.getMinHorizonMs() > maxHorizonMs) {
+      throw new IllegalArgumentException(
+          """
+          the archive does not show which service settings were in force at --until: they changed \
+          between %1$s and %2$s, and protocol versions before 5 do not record when. --until %1$s \
+          restores the same writes with the earlier settings, and so with the records that a lower \
+          retention has deleted since; if the change preceded your time, repeat it with set_service \
+          before you start the gateways\
+          """
+              .formatted(
+                  Instant.ofEpochMilli(knownTimeMs), Instant.ofEpochMilli(next.getLogTimeMs())));
+    }
+  }
+
+  private long loadRetentionMs(ServiceVersion version) {
+    return CertifiedSnapshot.loadService(version, catalog).findRetentionMs().orElse(0);
+  }
+
   private long getEndTimeMs() {
     return untilMs.orElse(end.getCompleteUntilMs());
   }
@@ -215,6 +255,14 @@ public final class ArchiveReplay implements RestoreSource {
   private void partitionBlock(ChangeBlock block, Path scratchDirectory) throws IOException {
     block.getChangesList().forEach(change -> writerIds.add(change.getRequest().getClient()));
     if (block.getLogTimeMs() > untilMs.orElse(Long.MAX_VALUE)) {
+      if (block.getLogTimeMs() < nextBlockService.getLogTimeMs()) {
+        nextBlockService =
+            ServiceChange.newBuilder()
+                .setLogTimeMs(block.getLogTimeMs())
+                .setService(block.getService())
+                .setMinHorizonMs(block.getHorizonMs())
+                .build();
+      }
       return;
     }
     Partition partition = partitions.get(block.getObject());

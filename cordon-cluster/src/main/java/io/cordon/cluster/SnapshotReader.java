@@ -5,7 +5,9 @@ import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.ChangeLedger;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Member;
@@ -92,6 +94,32 @@ public final class SnapshotReader {
           "the service changed too often after --until for the archive to list its settings at that time");
     }
     return last;
+  }
+
+  /**
+   * Returns the result of the changes since {@code earlier} that may precede protocol version 5, if
+   * there can be several. Its time is that of the last one, so the service may have changed before.
+   */
+  public Optional<ServiceChange> findUntimedServiceChange(SnapshotReader earlier) {
+    ChangeLedger ledger = record.getOperators().getLedger();
+    if (earlier.hasServiceHistory() || ledger.getDroppedServiceChangeLogTimeMs() > 0) {
+      return Optional.empty();
+    }
+    List<ServiceChange> changes =
+        hasServiceHistory()
+            ? ledger.getServiceChangesList()
+            : List.of(
+                ServiceChange.newBuilder()
+                    .setLogTimeMs(getConfigChangeTimeMs())
+                    .setService(getConfig().getService())
+                    .setMinHorizonMs(getConfig().getMinHorizonMs())
+                    .build());
+    long changeCount = getConfig().getVersion() - earlier.getConfig().getVersion();
+    return changeCount > changes.size() ? changes.stream().findFirst() : Optional.empty();
+  }
+
+  private boolean hasServiceHistory() {
+    return ProtocolFeature.SERVICE_HISTORY.isEnabled(record.getOperators().getProtocolVersion());
   }
 
   public Membership getMembership() {

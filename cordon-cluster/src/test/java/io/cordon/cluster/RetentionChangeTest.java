@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.operator.ConfigReplay;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
@@ -72,37 +71,41 @@ class RetentionChangeTest {
 
   @Test
   void aServiceChangeOfVersion4IsListedAfterALaterChangeOfClients() {
-    checkServiceChangeOfVersion4(
-        () -> {
-          activateVersion();
-          revokeClient();
-        });
-  }
-
-  @Test
-  @ExpectedFailure(
-      reason =
-          "A state of protocol version 4 has one time for the last change of service or clients",
-      messagePattern = "(?s).*service at --until.*")
-  void aServiceChangeOfVersion4IsListedAfterAChangeOfClientsUnderThatVersion() {
-    checkServiceChangeOfVersion4(
-        () -> {
-          revokeClient();
-          activateVersion();
-        });
-  }
-
-  private void checkServiceChangeOfVersion4(Runnable laterChanges) {
     driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(4));
     long backupTimeMs = driver.clusterState.getLogTimeMs();
     assertThat(new ChangeDriver(driver).applyChange(createChange(100))).isEmpty();
     long untilMs = driver.clusterState.getLogTimeMs();
-    laterChanges.run();
+    activateVersion();
+    revokeClient();
 
-    SnapshotReader reader = new SnapshotReader(driver.machine.createSnapshot().state());
-    assertThat(reader.findLastServiceChange(backupTimeMs, untilMs).map(ServiceChange::getService))
+    assertThat(
+            readState().findLastServiceChange(backupTimeMs, untilMs).map(ServiceChange::getService))
         .as("service at --until")
         .contains(getConfig().getService());
+  }
+
+  @Test
+  void aServiceChangeOfVersion4IsUntimedAfterAChangeOfClientsUnderThatVersion() {
+    driver = new LogDriver(TestCluster.newBuilder().setProtocolVersion(4));
+    SnapshotReader backup = readState();
+    assertThat(new ChangeDriver(driver).applyChange(createChange(100))).isEmpty();
+    long untilMs = driver.clusterState.getLogTimeMs();
+    assertThat(readState().findUntimedServiceChange(backup)).isEmpty();
+
+    revokeClient();
+    ServiceChange untimed = readState().findUntimedServiceChange(backup).orElseThrow();
+    assertThat(untimed.getService()).isEqualTo(getConfig().getService());
+    assertThat(untimed.getLogTimeMs()).isGreaterThan(untilMs);
+
+    activateVersion();
+    SnapshotReader laterBackup = readState();
+    assertThat(new ChangeDriver(driver).applyChange(createChange(100))).isEmpty();
+    assertThat(readState().findUntimedServiceChange(backup)).contains(untimed);
+    assertThat(readState().findUntimedServiceChange(laterBackup)).isEmpty();
+  }
+
+  private SnapshotReader readState() {
+    return new SnapshotReader(driver.machine.createSnapshot().state());
   }
 
   private void activateVersion() {
