@@ -11,4 +11,18 @@ A review of each use of that directory in `java.base`, and of the commit's other
 
 **Cost.** The finder's creation at each start of the process, and a read of `cacerts` at each use of the default trust store under versions 1 and 2. Not timed.
 
-**What remains.** The JDK reads these once for the process, so new heights of versions 1 and 2 have the values of version 3: `blocked.certs`, the anchors of `jdkCA` constraints, `net.properties`, `currency.properties`, the cryptographic policy and the versions of modules. Replays of earlier releases run in other processes, without that patch.
+## Certificate lists and proxies
+
+The JDK reads six more sources once for the process. A model listed them by reading, and another tested each on a copy of the JDK with edited files.
+
+| source | before | now |
+|---|---|---|
+| `blocked.certs`; the anchors of `jdkCA` constraints | Under versions 1 and 2, a jar **accepted a certificate** that 0.4.0 rejects | The process reads the JDK's lists, and each lookup ignores them only under version 3 |
+| `net.properties` | The opposite of the reading: the process loads it for its own socket, so under version 3 **`ProxySelector` showed the host's proxies** | Under version 3 it selects no proxy |
+| `currency.properties`, the cryptographic policy, a module's version | No override, unlimited, `25` | Unchanged. An unedited first build of JDK 25 has these values, so they only select one of the possible results. The host's would let correct hosts differ. |
+
+A cluster whose hosts all have the same edited currencies or policy therefore loses those edits for new heights, as it loses those of `java.security`.
+
+**Tests.** In `ServiceHostIndependenceTest`, `earlierContainmentVersionsObeyTheCertificateListsAndProxiesOfTheJdk` and the expression `proxy` failed without the fix. `containmentVersion2HasOneCurrencyTablePolicyAndModuleVersionOnEveryHost` covers the last row.
+
+Four managers of a real 0.4.0 rejected a blocked certificate. After an upgrade in place they accepted it without the fix, and rejected it with the fix. They then served under version 3, and after a restart.

@@ -25,13 +25,13 @@ Models had listed these by reading. Nine more expressions of `ServiceHostIndepen
 | source | closed by |
 |---|---|
 | Any file below the JDK's directory, through `Scanner` | That directory is no longer exempt |
-| `cacerts`, `currency.properties`, `blocked.certs`, `net.properties` | `StaticProperty.javaHome` returns the constant property, so the JDK finds none of them |
+| `cacerts`, `currency.properties`, `blocked.certs`, `net.properties` | `StaticProperty.javaHome` returns the constant property, so the JDK finds none of them. That [missed `net.properties`](hidden-jdk-directory-breaks-jars.md#certificate-lists-and-proxies). |
 | The cryptographic policy | It is always unlimited, and no file is read |
 | A `URLClassLoader` of the jar; a module's reader | Refused under containment version 3 |
 | The code source of Cordon's classes; the version of the JDK's modules | Null; the feature release |
 | A socket for a URL; the lookup of a name | Under containment version 3, an exception in the two methods that create IP sockets; an unknown host |
 
-**Cost.** Under containment version 3, a jar's default trust store is empty. The JDK's list of blocked certificates applies to no jar. This change [broke jars of earlier releases](hidden-jdk-directory-breaks-jars.md).
+**Cost.** Under containment version 3, a jar's default trust store is empty. The JDK's list of blocked certificates does not apply under that version. This change [broke jars of earlier releases](hidden-jdk-directory-breaks-jars.md).
 
 ## What remains
 

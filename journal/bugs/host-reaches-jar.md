@@ -50,7 +50,7 @@ With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin
 
 ## Builds of the JDK
 
-`ServiceHostIndependenceTest.aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult` is the expected failure: it changes one month's name in a copy of the JDK's image. No real build is known to differ. No fix was built:
+`ServiceHostIndependenceTest.aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult` is the expected failure: it changes one month's name in a copy of the JDK's image. [Real builds differ too](jdk-builds-differ.md), in their code. No general fix was built:
 
 | option | verdict |
 |---|---|

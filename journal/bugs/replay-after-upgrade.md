@@ -88,7 +88,26 @@ So a general rule must make the earlier release save its state, and there are tw
 | way | result |
 |---|---|
 | The upgrade's backup | It has the state, and is the documented remedy |
-| Four new configurations after the last request, for which every release forces a snapshot | **Failed** on 0.4.0, in one run: after four more enrolments and 30 s, the write was still replayed, and the object stopped. The cause was not established. A snapshot also waits for the oldest listed checkpoint. |
+| Four new configurations after the last request, for which every release forces a snapshot | **Failed** on 0.4.0, in one run: after four more enrolments and 30 s, the write was still replayed, and the object stopped. See below for the cause. |
 
 A wrong guess: runs with four `set_service` of the same jar passed on three releases, but so did their controls on 0.2.0 and 0.3.0. They most likely made no snapshot at all, so that the replay filled the cache itself.
-The two fixes of the review were not built.
+
+**Why that failed.** The configurations make 0.4.0 write the newest checkpoint's state, but a snapshot never passes the oldest listed checkpoint, and the log always lists the one before the last. So an idle object always replays its last checkpoint's heights.
+On four managers of 0.4.0, `replica_snapshots` rose only after one further request, both times. With that request, which used no cache, the upgrade kept the cached write. Without it, the replay differed.
+That procedure needs such a request for each object, before the upgrade, so it is no better than the backup.
+
+## Prototypes of the review's fixes
+
+A model ran both on single batches under the rules of 0.4.0, and gave each the right block without a search. A plain replay differed in all twelve cases.
+
+| the cache has | a write stores it | a write returns it | a read returns it |
+|---|---|---|---|
+| An earlier write's payload | Warm-up | Both | Warm-up |
+| A value that an earlier write read | Neither | Recorded results | Neither |
+| A value from a read | Neither | Recorded results | Neither |
+| A value from a rejected request | Neither | Recorded results | Neither |
+
+Together they reproduce six of the twelve signed headers. The warm-up fails for a value that was read, because the state from before that write is gone. The expected failure is the first case.
+
+Neither was landed. Both need a read of the change history inside the execution pipeline. The warm-up also needs a fresh instance for each guess of the first write, which can be as old as the earlier release's process, and that instance for the later heights.
+They remain partial fixes left to try.

@@ -15,15 +15,12 @@ import java.io.IOException;
 import java.lang.module.ModuleFinder;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,6 +72,11 @@ class ServiceHostIndependenceTest {
       codeSource | Service.class.getProtectionDomain().getCodeSource() + " " + java.sql.Date.class.getProtectionDomain().getCodeSource()
       module     | String.class.getModule().getDescriptor().toNameAndVersion() + " " + java.sql.Date.class.getModule().getDescriptor().version().get()
       month      | java.time.Month.DECEMBER.getDisplayName(java.time.format.TextStyle.FULL, Locale.GERMANY)
+      rounding   | new DecimalFormat("0.000").format(0.0005) + " " + new DecimalFormat("0.00").format(0.125) + " " + new DecimalFormat("0.##E0").format(100.0)
+      roll       | { var hours = new ArrayList<Integer>(); for (int field : new int[] {Calendar.HOUR_OF_DAY, Calendar.HOUR}) for (int amount : new int[] {24, -12, 1}) { var calendar = new GregorianCalendar(2020, 2, 8, 3, 0); calendar.setTimeZone(TimeZone.getTimeZone("America/New_York")); calendar.roll(field, amount); calendar.roll(field, -1); hours.add(calendar.get(Calendar.HOUR_OF_DAY)); } return hours; }
+      blocked    | { java.security.cert.CertPathValidator.getInstance("PKIX").validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(parseCertificate(BLOCKED))), createParameters()); return "valid"; }
+      anchor     | { var factory = javax.net.ssl.TrustManagerFactory.getInstance("PKIX"); factory.init(new javax.net.ssl.CertPathTrustManagerParameters(createParameters())); ((javax.net.ssl.X509TrustManager) factory.getTrustManagers()[0]).checkServerTrusted(new X509Certificate[] {parseCertificate(SHA1_SERVER)}, "ECDHE_ECDSA"); return "valid"; }
+      proxy      | java.net.ProxySelector.getDefault().select(java.net.URI.create("http://example.invalid/")).getFirst().type()
       lookup     | new java.net.InetSocketAddress("localhost", 1).isUnresolved()
       cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
       deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
@@ -102,6 +104,15 @@ class ServiceHostIndependenceTest {
         var q = java.math.BigInteger.TWO.pow(607).subtract(java.math.BigInteger.ONE);
         return java.security.KeyFactory.getInstance("RSA").generatePrivate(
             new java.security.spec.RSAPrivateKeySpec(p.multiply(q), java.math.BigInteger.valueOf(65_537)));
+      }
+      static X509Certificate parseCertificate(String base64) throws Exception {
+        return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(Base64.getDecoder().decode(base64)));
+      }
+      static PKIXBuilderParameters createParameters() throws Exception {
+        var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(parseCertificate(AUTHORITY), null)), new X509CertSelector());
+        parameters.setRevocationEnabled(false);
+        parameters.setDate(parseCertificate(AUTHORITY).getNotAfter());
+        return parameters;
       }
       static byte[] evaluate(String request) throws Exception {
         String[] fields = request.split(" ");
@@ -143,7 +154,7 @@ class ServiceHostIndependenceTest {
             directory.resolve("probe.jar"),
             """
             package example;
-            import io.cordon.api.*; import java.io.*; import java.nio.ByteBuffer; import java.text.*; import java.util.*;
+            import io.cordon.api.*; import java.io.*; import java.nio.ByteBuffer; import java.security.cert.*; import java.text.*; import java.util.*;
             @SuppressWarnings("removal")
             public class CounterService implements Service {
               public String getName() { return "counter"; }
@@ -154,6 +165,7 @@ class ServiceHostIndependenceTest {
               static final String HOST_FILE = "%s";
               static final String JDK_DIRECTORY = "%s";
               static final int SERVER_PORT = %d;
+              static final String AUTHORITY = "%s", BLOCKED = "%s", SHA1_SERVER = "%s";
               %s %s
             }
             """
@@ -162,14 +174,22 @@ class ServiceHostIndependenceTest {
                     Files.writeString(directory.resolve("host.xml"), "<a>b</a>"),
                     ChildJvms.getJavaHome(),
                     reservedSocket.getLocalPort(),
+                    RestrictedJdks.AUTHORITY,
+                    RestrictedJdks.BLOCKED,
+                    RestrictedJdks.SHA1_SERVER,
                     methods,
                     DECLARATIONS));
     service = ServiceJar.openJar(jar).getService();
   }
 
-  /** The second host. Its arguments are the jar, and a pattern of the expressions' names. */
+  /**
+   * The second host. Its arguments are the jar, a pattern of the expressions' names, and the
+   * containment version.
+   */
   public static void main(String[] arguments) throws IOException {
-    evaluateMatching(ServiceJar.openJar(Path.of(arguments[0])).getService(), arguments[1])
+    Service probe =
+        ServiceJar.openJar(Path.of(arguments[0])).getService(Integer.parseInt(arguments[2]));
+    evaluateMatching(probe, arguments[1])
         .forEach((name, value) -> System.out.println(OUTPUT_PREFIX + name + " " + value));
   }
 
@@ -181,7 +201,12 @@ class ServiceHostIndependenceTest {
         assertThat(evaluate(service, name + " 20000")).isEqualTo(firstResult);
       }
     }
-    assertThat(runOtherHost(createRestrictedJdk("jdk"), ".*")).isEqualTo(evaluateAll(service));
+    assertThat(
+            runOtherHost(
+                RestrictedJdks.createJdk(directory.resolve("jdk")),
+                ".*",
+                ServiceJar.CONTAINMENT_VERSION))
+        .isEqualTo(evaluateAll(service));
   }
 
   @Test
@@ -189,13 +214,13 @@ class ServiceHostIndependenceTest {
       reason = "Nothing binds a service version to the code and the locale data of one JDK build",
       messagePattern = "(?s)result on another build.*Dezembar")
   void aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult() throws Exception {
-    Path javaHome = createRestrictedJdk("later-jdk");
+    Path javaHome = RestrictedJdks.createJdk(directory.resolve("later-jdk"));
     Path image = javaHome.resolve("lib/modules");
     String content = Files.readString(image, ISO_8859_1);
     Files.delete(image);
     Files.writeString(image, content.replace("Dezember", "Dezembar"), ISO_8859_1);
 
-    assertThat(runOtherHost(javaHome, "month").get("month"))
+    assertThat(runOtherHost(javaHome, "month", ServiceJar.CONTAINMENT_VERSION).get("month"))
         .as("result on another build")
         .isEqualTo(evaluate(service, "month 1"));
   }
@@ -225,6 +250,11 @@ class ServiceHostIndependenceTest {
       module    | java.base@25 25
       lookup    | true
       rotation  | 0
+      rounding  | 0.001 0.12 1E2
+      roll      | [1, 14, 3, 1, 1, 3]
+      blocked   | valid
+      anchor    | valid
+      proxy     | DIRECT
       zone      | -07:00 -25200000 [2026a]
       finalizer | 0
       cipher    | RESULT_STATUS_SERVICE_FAILED
@@ -288,6 +318,40 @@ class ServiceHostIndependenceTest {
     assertThat(evaluate(olderService, "lookup 1")).isEqualTo("false");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void earlierContainmentVersionsObeyTheCertificateListsAndProxiesOfTheJdk(int containmentVersion)
+      throws Exception {
+    Path javaHome = RestrictedJdks.createJdk(directory.resolve("jdk" + containmentVersion));
+    assertThat(runOtherHost(javaHome, "blocked|anchor|proxy", containmentVersion))
+        .isEqualTo(
+            Map.of(
+                "blocked",
+                "RESULT_STATUS_SERVICE_FAILED",
+                "anchor",
+                "RESULT_STATUS_SERVICE_FAILED",
+                "proxy",
+                "HTTP"));
+  }
+
+  /** Each is the value of an unedited installation of the first build of JDK 25. */
+  @Test
+  void containmentVersion2HasOneCurrencyTablePolicyAndModuleVersionOnEveryHost() throws Exception {
+    assertThat(
+            runOtherHost(
+                RestrictedJdks.createJdk(directory.resolve("edited-jdk")),
+                "override|security|module",
+                /* containmentVersion= */ 2))
+        .isEqualTo(
+            Map.of(
+                "override",
+                "JPY",
+                "security",
+                "12 pkcs12 2147483647",
+                "module",
+                "java.base@25 25"));
+  }
+
   /** An initializer of spring-core 6.2 lists the modules. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -308,8 +372,8 @@ class ServiceHostIndependenceTest {
         .isEqualTo(ModuleFinder.ofSystem().findAll().size());
   }
 
-  private static Map<String, String> runOtherHost(Path javaHome, String namePattern)
-      throws Exception {
+  private static Map<String, String> runOtherHost(
+      Path javaHome, String namePattern, int containmentVersion) throws Exception {
     List<String> command =
         new ArrayList<>(List.of(javaHome + "/bin/java", "-XX:TieredStopAtLevel=1"));
     command.add("-D" + RemoteService.INTERPRETER_PROPERTY + "=true");
@@ -325,7 +389,8 @@ class ServiceHostIndependenceTest {
             ChildJvms.getClassPath(),
             ServiceHostIndependenceTest.class.getName(),
             jar.toString(),
-            namePattern));
+            namePattern,
+            String.valueOf(containmentVersion)));
     Path output = directory.resolve("output.txt");
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("LC_ALL", "C");
@@ -339,36 +404,6 @@ class ServiceHostIndependenceTest {
       }
     }
     return results;
-  }
-
-  /** Returns a JDK with other configuration files. A JVM finds its home by its own files. */
-  private static Path createRestrictedJdk(String directoryName) throws IOException {
-    Path source =
-        Path.of(
-            System.getenv().getOrDefault("CORDON_OTHER_JDK", ChildJvms.getJavaHome().toString()));
-    Path target = directory.resolve(directoryName);
-    for (String name : List.of("bin", "conf", "lib")) {
-      try (Stream<Path> files = Files.walk(source.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Path copy = target.resolve(source.relativize(file));
-          Files.createDirectories(copy.getParent());
-          if (file.getFileName().toString().matches("java|java.security|lib(jli|jvm).so")) {
-            Files.copy(file, copy);
-          } else {
-            Files.createSymbolicLink(copy, file);
-          }
-        }
-      }
-    }
-    Files.writeString(
-        target.resolve("conf/security/java.security"),
-        "\nsecurity.provider.12=\nkeystore.type=jks\ncrypto.policy=limited\n",
-        StandardOpenOption.APPEND);
-    Files.writeString(target.resolve("lib/currency.properties"), "JP=JPZ,999,0\n");
-    Path policy = target.resolve("conf/security/policy/unlimited/default_local.policy");
-    Files.delete(policy);
-    Files.writeString(policy, "grant { permission javax.crypto.CryptoPermission *, 128; };\n");
-    return target;
   }
 
   private static Map<String, String> evaluateAll(Service probe) {

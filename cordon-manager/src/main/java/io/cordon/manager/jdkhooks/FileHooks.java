@@ -83,7 +83,11 @@ public final class FileHooks {
 
   /** Returns the JDK's {@code cacerts} instead of {@code absentPath}, if the call may read it. */
   public static String selectTrustStore(String absentPath) {
-    return refusesHostAccess() ? absentPath : JDK_DIRECTORY.concat("/lib/security/cacerts");
+    return refusesHostAccess() ? absentPath : getTrustStore();
+  }
+
+  public static String getTrustStore() {
+    return JDK_DIRECTORY.concat("/lib/security/cacerts");
   }
 
   /** Returns a class without a code source in place of one of the JDK or of Cordon. */
@@ -110,7 +114,7 @@ public final class FileHooks {
     }
   }
 
-  private static boolean refusesHostAccess() {
+  public static boolean refusesHostAccess() {
     return hidesResources instanceof BooleanSupplier condition && condition.getAsBoolean();
   }
 

@@ -1,5 +1,7 @@
 package io.cordon.manager.serviceprocess;
 
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -13,6 +15,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
 
 /**
  * Keeps the JDK from reading the host's files or network for a jar. Like {@link HostPatch}, it
@@ -41,6 +44,8 @@ final class FilePatch {
     replaceSecurityProperties();
     hideJdkDirectory();
     selectTrustStore();
+    selectCertificateLists();
+    hideProxies();
     replaceCryptoPolicy();
     hideInstallation();
     refuseNetwork();
@@ -98,6 +103,49 @@ final class FilePatch {
                 editor.recordEdit();
               }
             }));
+  }
+
+  /** The JDK reads these lists once for the process, so each lookup checks the call's version. */
+  private void selectCertificateLists() throws IOException {
+    String blockedList = "sun/security/util/UntrustedCertificates";
+    editor.patchClass(
+        blockedList,
+        editor.insertAfterCall(
+            "<clinit>",
+            "javaHome",
+            code -> callHook(code.pop(), "getJdkDirectory", "()Ljava/lang/String;")));
+    insertIfRefused(blockedList, "isUntrusted[(]", code -> code.iconst_0().ireturn());
+    String anchorList = "sun/security/util/AnchorCertificates";
+    editor.patchClass(
+        anchorList,
+        editor.insertAfterCall(
+            "<clinit>",
+            "cacerts",
+            code -> callHook(code.pop(), "getTrustStore", "()Ljava/lang/String;")));
+    insertIfRefused(anchorList, "(contains|issuerOf)[(]", code -> code.iconst_0().ireturn());
+  }
+
+  /** The process has read {@code net.properties} for its own socket, before it hides that file. */
+  private void hideProxies() throws IOException {
+    ClassDesc proxy = ClassDesc.of("java.net.Proxy");
+    insertIfRefused(
+        "sun/net/spi/DefaultProxySelector",
+        "select[(]",
+        code ->
+            code.getstatic(proxy, "NO_PROXY", proxy)
+                .invokestatic(
+                    CD_List, "of", MethodTypeDesc.of(CD_List, CD_Object), /* isInterface= */ true)
+                .areturn());
+  }
+
+  /** {@code body} replaces the method in a call that must not read the host. */
+  private void insertIfRefused(String className, String methodPattern, Consumer<CodeBuilder> body)
+      throws IOException {
+    editor.patchClass(
+        className,
+        editor.insertAtStart(
+            methodPattern,
+            code -> callHook(code, "refusesHostAccess", "()Z").ifThen(body::accept)));
   }
 
   /** Sets the JDK's default policy, which is unlimited. */

@@ -2,6 +2,7 @@ package io.cordon.manager.serviceprocess;
 
 import static java.lang.constant.ConstantDescs.CD_int;
 
+import io.cordon.manager.jdkhooks.BackportHooks;
 import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
@@ -42,7 +43,8 @@ final class JdkPatch {
             HostHooks.class,
             ServiceThread.class,
             ZlibHooks.class,
-            FileHooks.class)) {
+            FileHooks.class,
+            BackportHooks.class)) {
       patch.editor.addClass(type);
     }
     patch.removeNondeterminism();
@@ -59,6 +61,7 @@ final class JdkPatch {
       new HostPatch(patch.editor).applyPatch();
       new FilePatch(patch.editor).applyPatch();
       ArrayPatch.applyPatch(patch.editor);
+      BackportPatch.applyPatch(patch.editor);
     }
     patch.editor.writeJars(Path.of(arguments[0]));
   }

@@ -5,7 +5,8 @@
  *   <li>In the parent: {@code RemoteService}, {@code ConnectionPool}, {@code ContextDispatcher},
  *       {@code ServiceProcess}, {@code ProcessDirectory}, {@code ProcessLauncher}, {@code
  *       ProcessKind}.
- *   <li>In a JVM that precedes the child: {@code JdkPatch}, {@code HostPatch}, {@code JdkEditor}.
+ *   <li>In a JVM that precedes the child: {@code JdkPatch}, {@code HostPatch}, {@code
+ *       BackportPatch}, {@code JdkEditor}.
  *   <li>In the child: {@code ServiceProcessMain}, {@code CallHandler}, {@code RemoteContext}.
  *   <li>Between them: {@code Connection}, {@code MessageType}, {@code ServiceCode}, {@code
  *       FailureCodec}.
