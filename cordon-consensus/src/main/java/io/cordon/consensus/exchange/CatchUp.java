@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * server has discarded needed blocks, then pages of blocks.
  *
  * <p>Any peer can claim to be ahead. A server that times out or brings no progress gets a failure,
- * and one with fewer failures replaces it after the minimum timeout, so a lie costs that much.
+ * and one with fewer failures replaces it after the {@link LinkTimeout}, so a lie costs that much.
  */
 public final class CatchUp {
   /** A gap of up to this many rounds is left to the {@link BlockFetcher} while the log moves. */
@@ -36,11 +36,8 @@ public final class CatchUp {
    */
   private static final int STALL_MS = 200;
 
-  private static final int MIN_TIMEOUT_MS = 300;
-  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-
   /** The most busy time that extends one timeout, which bounds the cost of a silent server. */
-  private static final int MAX_BUSY_EXTENSION_MS = 3 * MIN_TIMEOUT_MS;
+  private static final int MAX_BUSY_EXTENSION_MS = 3 * LinkTimeout.MIN_MS;
 
   private static final int MAX_CHUNK_RETRIES = 3;
   private static final int FAILURE_BACKOFF_MS = 50;
@@ -61,6 +58,8 @@ public final class CatchUp {
     final int startEpochCount;
     long requestMs;
     long requestBusyTimeMs;
+    long maxLatencyMs;
+    int maxReplyBytes;
     int retryCount;
     boolean offeringPage;
     @Nullable SnapshotDownload download;
@@ -72,6 +71,11 @@ public final class CatchUp {
       this.startProgress = log.getProgress();
       this.startEpochCount = log.getChain().getChanges().size();
     }
+
+    void recordReply(int replyBytes, long nowMs) {
+      maxLatencyMs = Math.max(maxLatencyMs, nowMs - requestMs);
+      maxReplyBytes = Math.max(maxReplyBytes, replyBytes);
+    }
   }
 
   private final HostContext context;
@@ -80,6 +84,7 @@ public final class CatchUp {
   private final Peers peers;
   private final LongConsumer snapshotCounter;
   private final ServerRanking ranking;
+  private final LinkTimeout linkTimeout = new LinkTimeout();
   private @Nullable Session session;
   private boolean behindAtLastTick;
   private boolean ownDomainAnswered;
@@ -103,9 +108,14 @@ public final class CatchUp {
   public void onTick() {
     long nowMs = environment.getMonotonicTimeMs();
     ranking.discardExpired(nowMs);
-    Peers.Peer server = selectServer();
+    List<Peers.Peer> candidates = listCandidates();
+    Peers.Peer server = selectServer(candidates);
     if (session != null && !session.offeringPage) {
       checkTimeout(session, server, nowMs);
+    }
+    // Hostile claims alone must not raise the timeout, or they could prepare a long one.
+    if (session == null && !includesCorrectDomain(candidates)) {
+      linkTimeout.resetTimeout();
     }
     if (session == null && server != null && behindAtLastTick) {
       if (nowMs - sessionEndMs >= scaleByFailures(FAILURE_BACKOFF_MS, server.host) / 2) {
@@ -132,7 +142,7 @@ public final class CatchUp {
    * Returns whether a page of {@code host} is awaited. If so, no timeout runs until {@link
    * #onRangePage}.
    */
-  public boolean tryStartPage(int host) {
+  public boolean tryStartPage(int host, RangePage page) {
     if (session == null
         || session.host != host
         || session.offeringPage
@@ -140,6 +150,7 @@ public final class CatchUp {
       return false;
     }
     session.offeringPage = true;
+    session.recordReply(page.getSerializedSize(), environment.getMonotonicTimeMs());
     return true;
   }
 
@@ -175,6 +186,7 @@ public final class CatchUp {
       return;
     }
     Snapshot snapshot = download.addChunk(chunk);
+    current.recordReply(chunk.getData().size(), environment.getMonotonicTimeMs());
     current.retryCount = 0;
     if (snapshot == null) {
       requestChunk(current, download);
@@ -200,20 +212,27 @@ public final class CatchUp {
         && log.getProgressAgeMs() >= STALL_MS;
   }
 
-  /** Returns the best-ranked peer that claims to be ahead. */
-  private Peers.@Nullable Peer selectServer() {
+  /** Returns the peers that claim to be ahead. */
+  private List<Peers.Peer> listCandidates() {
     Progress own = log.getProgress();
     long knownEpoch = log.getChain().getRoster().getEpoch();
     boolean standby = isStandby();
     boolean stalled = log.getProgressAgeMs() >= STALL_MS;
-    List<Peers.Peer> candidates =
-        peers.findPeers(
-            other ->
-                standby
-                    ? Peers.isAhead(other, own, TOLERATED_LAG_ROUNDS)
-                        || (stalled && Peers.hasMore(other, own))
-                    : other.getEpoch() > knownEpoch);
+    return peers.findPeers(
+        other ->
+            standby
+                ? Peers.isAhead(other, own, TOLERATED_LAG_ROUNDS)
+                    || (stalled && Peers.hasMore(other, own))
+                : other.getEpoch() > knownEpoch);
+  }
 
+  private boolean includesCorrectDomain(List<Peers.Peer> candidates) {
+    return candidates.stream().anyMatch(peer -> peer.domain == context.domain())
+        || candidates.stream().mapToInt(peer -> peer.domain).distinct().count()
+            > log.getChain().getRoster().getMaxFaulty();
+  }
+
+  private Peers.@Nullable Peer selectServer(List<Peers.Peer> candidates) {
     if (candidates.isEmpty()) {
       return null;
     }
@@ -248,7 +267,10 @@ public final class CatchUp {
   private void checkTimeout(Session current, Peers.@Nullable Peer alternative, long nowMs) {
     boolean betterServer =
         alternative != null && countFailures(alternative.host) < countFailures(current.host);
-    long timeoutMs = betterServer ? MIN_TIMEOUT_MS : scaleByFailures(MIN_TIMEOUT_MS, current.host);
+    long timeoutMs =
+        Math.max(
+            linkTimeout.getTimeoutMs(),
+            betterServer ? 0 : scaleByFailures(LinkTimeout.MIN_MS, current.host));
     // A busy event loop may not have read the reply yet, and another server would send a duplicate.
     long busyMs = environment.getBusyTimeMs() - current.requestBusyTimeMs;
     if (nowMs - current.requestMs < timeoutMs + Math.min(busyMs, MAX_BUSY_EXTENSION_MS)) {
@@ -257,6 +279,7 @@ public final class CatchUp {
     if (current.download != null && current.retryCount++ < MAX_CHUNK_RETRIES) {
       requestChunk(current, current.download);
     } else {
+      linkTimeout.recordTimeout();
       closeSession(current, true);
     }
   }
@@ -301,6 +324,9 @@ public final class CatchUp {
   }
 
   private void closeSession(Session current, boolean failed) {
+    if (!failed) {
+      linkTimeout.recordUsefulSession(current.maxLatencyMs, current.maxReplyBytes);
+    }
     session = null;
     sessionEndMs = environment.getMonotonicTimeMs();
     ranking.recordSession(getDomainOf(current.host), failed, current.startMs, sessionEndMs);
@@ -315,7 +341,7 @@ public final class CatchUp {
   }
 
   private long scaleByFailures(long durationMs, int host) {
-    return durationMs << Math.min(countFailures(host), MAX_TIMEOUT_DOUBLINGS);
+    return durationMs << Math.min(countFailures(host), LinkTimeout.MAX_DOUBLINGS);
   }
 
   private boolean isStandby() {

@@ -186,7 +186,8 @@ final class MessageHandler {
       case CHUNK -> catchUp.onChunk(host, message.getChunk());
       case RANGE_PAGE -> {
         if (!isPenalized(host, domain)) {
-          offerPage(host, domain, message.getRangePage(), 0, catchUp.tryStartPage(host));
+          RangePage page = message.getRangePage();
+          offerPage(host, domain, page, 0, catchUp.tryStartPage(host, page));
         }
       }
       default -> throw createBodyException(message);

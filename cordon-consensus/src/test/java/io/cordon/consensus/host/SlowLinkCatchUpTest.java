@@ -2,9 +2,9 @@ package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.runtime.Channel;
 import org.junit.jupiter.api.Test;
 
 /** A restarted host whose inbound link carries the log, but not one page within 300 ms. */
@@ -12,10 +12,42 @@ final class SlowLinkCatchUpTest {
   private static final int SLOW_HOST = 0;
 
   @Test
-  @ExpectedFailure(
-      reason = "Each page times out, and the requests to further servers saturate the link",
-      messagePattern = "rounds behind")
   void aHostCatchesUpOverALinkOfSixMegabits() {
+    LogCluster cluster = startCluster();
+    cluster.getMachine(SLOW_HOST).getInboundLink().setBytesPerSecond(750_000);
+    cluster.runForMs(3_000);
+    assertThat(countLagRounds(cluster)).as("lag before the crash").isLessThan(10);
+
+    cluster.crashDomain(SLOW_HOST);
+    cluster.runForMs(10_000);
+    cluster.startHost(SLOW_HOST);
+    cluster.runForMs(30_000);
+
+    assertThat(countLagRounds(cluster)).as("rounds behind").isLessThan(10);
+  }
+
+  /** The 6 silent domains would cost 1.8 s with a fixed timeout, and 18.9 s if asked in a row. */
+  @Test
+  void silentServersCostLittleOnAFastLink() {
+    LogCluster cluster = startCluster();
+    int[] ignoredCount = {0};
+    cluster.network.addFilter(
+        (sender, receiver, channel, _) -> {
+          boolean ignored = sender == SLOW_HOST && receiver >= 13 && channel == Channel.CATCH_UP;
+          ignoredCount[0] += ignored ? 1 : 0;
+          return !ignored;
+        });
+
+    for (int attempt = 0; attempt < 6; attempt++) {
+      cluster.crashDomain(SLOW_HOST);
+      cluster.runForMs(6_000);
+      cluster.startHost(SLOW_HOST);
+      cluster.waitUntil(() -> countLagRounds(cluster) < 4, 2_500);
+    }
+    assertThat(ignoredCount[0]).isPositive();
+  }
+
+  private static LogCluster startCluster() {
     LogCluster cluster =
         new LogCluster(
             TestCluster.newBuilder()
@@ -27,16 +59,7 @@ final class SlowLinkCatchUpTest {
             1);
     cluster.payloadBytes = 1_000;
     cluster.startCluster();
-    cluster.getMachine(SLOW_HOST).getInboundLink().setBytesPerSecond(750_000);
-    cluster.runForMs(3_000);
-    assertThat(countLagRounds(cluster)).as("lag before the crash").isLessThan(10);
-
-    cluster.crashDomain(SLOW_HOST);
-    cluster.runForMs(10_000);
-    cluster.startHost(SLOW_HOST);
-    cluster.runForMs(30_000);
-
-    assertThat(countLagRounds(cluster)).as("rounds behind").isLessThan(10);
+    return cluster;
   }
 
   private static long countLagRounds(LogCluster cluster) {
