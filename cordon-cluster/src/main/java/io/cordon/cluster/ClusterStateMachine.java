@@ -115,12 +115,7 @@ public final class ClusterStateMachine {
   }
 
   private ClusterStateMachine(ClusterIdentity cluster, @Nullable StateRecord record) {
-    try {
-      placement = Placement.createPlacement(cluster.getGenesis());
-    } catch (InvalidMessageException e) {
-      throw new IllegalArgumentException(
-          "the genesis has no valid placement: " + e.getMessage(), e);
-    }
+    placement = Placement.createTrustedPlacement(cluster.getGenesis());
     state =
         new ClusterState(
             cluster,

@@ -1,6 +1,7 @@
 package io.cordon.node;
 
 import io.cordon.cluster.state.MissingCopies;
+import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ReplicaPhase;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a host from being ready after its start until the copies that it may have lost are
@@ -40,6 +42,7 @@ final class RebuildMonitor {
   private long certificateDueMs;
   private final Supplier<String> changeHistoryReason;
   private boolean rebuilding = true;
+  private @Nullable Placement placement;
 
   RebuildMonitor(
       HostContext context,
@@ -141,7 +144,7 @@ final class RebuildMonitor {
   private String findPossibleLoss(MissingCopies copies) {
     long nowMs = clusterState.getActiveTimeMs();
     String reason = "";
-    for (View view : copies.listIncompleteViews(context.host()).reversed()) {
+    for (View view : copies.listIncompleteViews(context.host(), this::computeRanking).reversed()) {
       if (!copies.hasCopyInDomain(view, context.domain())) {
         waitEndsMsByObject.put(
             view.getObject(), nowMs + context.cluster().getParameters().getSuspicionTimeoutMs());
@@ -155,6 +158,13 @@ final class RebuildMonitor {
       return reason;
     }
     return nowMs < certificateDueMs ? "no commit certificate lists the rebuilt copies yet" : "";
+  }
+
+  private List<Integer> computeRanking(int object) {
+    if (placement == null) {
+      placement = Placement.createTrustedPlacement(context.cluster().getGenesis());
+    }
+    return placement.computeRanking(object, clusterState.getRoster().getDomainCount());
   }
 
   private static boolean isCaughtUp(Member learner, List<ReplicaStatus> replicas) {

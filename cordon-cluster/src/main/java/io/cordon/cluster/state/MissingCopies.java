@@ -1,6 +1,7 @@
 package io.cordon.cluster.state;
 
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.GlobalState;
@@ -10,6 +11,7 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Finds the objects that lack complete copies, and have a host on which the log can build one. */
@@ -28,11 +30,17 @@ public record MissingCopies(
   /**
    * Returns the views of the objects that wait for a copy. {@code returningHost} counts as
    * available, because its purgatory or drain will end.
+   *
+   * @param rankings maps an object to its domains, best first
    */
-  public List<View> listIncompleteViews(int returningHost) {
+  public List<View> listIncompleteViews(int returningHost, IntFunction<List<Integer>> rankings) {
     BitSet unavailableHosts = findUnavailableHosts();
     unavailableHosts.clear(returningHost);
-    return listIncompleteViews(unavailableHosts);
+    BitSet freeDomains = findFreeDomains(unavailableHosts);
+    int[] loads = countLoads();
+    return listIncompleteViews(unavailableHosts).stream()
+        .filter(view -> !awaitsOnlyDisplacement(view, freeDomains, loads, rankings))
+        .toList();
   }
 
   public boolean hasCopyInDomain(View view, int domain) {
@@ -64,13 +72,42 @@ public record MissingCopies(
         && (getLearners(view).getIncompleteHostsCount() > 0 || !otherDomains.isEmpty());
   }
 
-  /** Returns the domains with a host that can take a learner, and then still a member. */
-  private BitSet findFreeDomains(BitSet unavailableHosts) {
+  /**
+   * Returns whether the incomplete candidates can add no copy: each would displace a member for its
+   * rank, and no domain has capacity for a further learner, even after its member has left.
+   */
+  private boolean awaitsOnlyDisplacement(
+      View view, BitSet freeDomains, int[] loads, IntFunction<List<Integer>> rankings) {
+    ObjectLearners learners = getLearners(view);
+    List<Integer> memberHosts = view.getMembersList().stream().map(Member::getHost).toList();
+    if (!freeDomains.isEmpty()
+        || memberHosts.size() < Math.max(view.getReplicaCount(), learners.getTargetReplicaCount())
+        || listHolderHosts(view).size() < Endorsements.getRequiredDomainCount(roster)
+        || Stream.concat(memberHosts.stream(), learners.getIncompleteHostsList().stream())
+            .anyMatch(host -> loads[host] < roster.getHost(host).getCapacity())) {
+      return false;
+    }
+    List<Integer> ranking = rankings.apply(view.getObject());
+    return findWorstRank(learners.getIncompleteHostsList(), ranking)
+        < findWorstRank(memberHosts, ranking);
+  }
+
+  private int findWorstRank(List<Integer> hosts, List<Integer> ranking) {
+    return hosts.stream().map(roster::getDomainOf).mapToInt(ranking::indexOf).max().orElse(-1);
+  }
+
+  private int[] countLoads() {
     int[] loads = new int[roster.getHostCount()];
     for (View view : views) {
       listHolderHosts(view).forEach(host -> loads[host]++);
       getLearners(view).getIncompleteHostsList().forEach(host -> loads[host]++);
     }
+    return loads;
+  }
+
+  /** Returns the domains with a host that can take a learner, and then still a member. */
+  private BitSet findFreeDomains(BitSet unavailableHosts) {
+    int[] loads = countLoads();
     BitSet domains = new BitSet();
     for (int host = 0; host < loads.length; host++) {
       if (roster.isActiveHost(host)

@@ -86,6 +86,16 @@ public final class Placement {
     return placement;
   }
 
+  /** As {@link #createPlacement}, for a {@code genesis} whose capacity has been validated too. */
+  public static Placement createTrustedPlacement(Genesis genesis) {
+    try {
+      return createPlacement(genesis);
+    } catch (InvalidMessageException e) {
+      throw new IllegalArgumentException(
+          "the genesis has no valid placement: " + e.getMessage(), e);
+    }
+  }
+
   /**
    * Returns the objects that start with the copyset and the preferred proposer of {@code object},
    * itself included. They share their later ranks and hosts, so that a repair keeps their bundles.

@@ -32,16 +32,35 @@ class MissingCopiesTest {
     assertThat(listBlockers(/* capacity= */ 2)).isEmpty();
   }
 
+  @Test
+  void aRestartedHostWaitsForEachCandidateThatCanAddACopy() {
+    List<Integer> candidateFirst = List.of(4, 0, 1, 2, 3);
+    List<Integer> candidateLast = List.of(0, 1, 2, 3, 4);
+    learners.addIncompleteHosts(9);
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateFirst))
+        .isEmpty();
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateLast))
+        .hasSize(1);
+    assertThat(createCopies(/* capacity= */ 2).listIncompleteViews(8, _ -> candidateFirst))
+        .hasSize(1);
+    learners.setTargetReplicaCount(5);
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateFirst))
+        .hasSize(1);
+  }
+
   private List<String> listBlockers(int capacity) {
+    return createCopies(capacity).listBlockers();
+  }
+
+  private MissingCopies createCopies(int capacity) {
     TestCluster cluster =
         TestCluster.newBuilder().setDomains(5, 2).setObjects(1, 4).setCapacity(capacity).build();
     View.Builder view = View.newBuilder().setReplicaCount(4);
     List.of(0, 2, 4, 6).forEach(host -> view.addMembersBuilder().setHost(host));
     return new MissingCopies(
-            Limits.DEFAULT_PARAMETERS,
-            new Roster(cluster.getGenesis().getMembership()),
-            globalState.build(),
-            List.of(view.build()))
-        .listBlockers();
+        Limits.DEFAULT_PARAMETERS,
+        new Roster(cluster.getGenesis().getMembership()),
+        globalState.build(),
+        List.of(view.build()));
   }
 }
