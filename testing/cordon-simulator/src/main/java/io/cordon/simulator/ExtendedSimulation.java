@@ -26,6 +26,9 @@ final class ExtendedSimulation {
   private static final long SMALL_STATE_BYTES = 2 << 20;
   private static final long LARGE_STATE_BYTES = 7 << 20;
 
+  /** Bounds all values of {@link LargeValueService}. */
+  private static final long LARGE_VALUE_BYTES = 8 << 20;
+
   private static final int SEEDS_PER_LARGE_STATE = 3;
 
   /** Bounds the memory and the time of a seed with a large state. */
@@ -91,6 +94,13 @@ final class ExtendedSimulation {
         .equals(PreloadedState.getLargeRoot())) {
       stateBytes += LARGE_STATE_BYTES;
       simulation.recordLimit("large_states", LARGE_STATE_BYTES);
+    }
+    if (scenario.seed() % SEEDS_PER_LARGE_STATE == 1
+        && roster.getDomainCount() <= MAX_LARGE_STATE_DOMAIN_COUNT) {
+      stateBytes += LARGE_VALUE_BYTES;
+      simulation.largeValueObjectFilter = object -> object == 0;
+      simulation.largeValueTimeFilter = timeMs -> timeMs % 3 == 0;
+      simulation.recordLimit("large_requests", LARGE_VALUE_BYTES);
     }
     if (random.nextBoolean()) {
       long capacityBytes = DISK_OVERHEAD_BYTES + (long) (stateBytes * random.nextDouble(1.6, 3));

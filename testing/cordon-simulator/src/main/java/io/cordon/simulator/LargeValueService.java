@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Returns the results of another service, and can make each request access 128 KB of state too. */
 final class LargeValueService implements Service {
@@ -15,17 +15,17 @@ final class LargeValueService implements Service {
   private static final int VALUES_PER_REQUEST = 8;
 
   private final Service delegate;
-  private final LongPredicate logTimeFilter;
+  private final Predicate<ServiceContext> requestFilter;
 
-  /** {@code logTimeFilter} selects the log times at which requests access the large values. */
-  LargeValueService(Service delegate, LongPredicate logTimeFilter) {
+  /** {@code requestFilter} selects the requests that access the large values. */
+  LargeValueService(Service delegate, Predicate<ServiceContext> requestFilter) {
     this.delegate = delegate;
-    this.logTimeFilter = logTimeFilter;
+    this.requestFilter = requestFilter;
   }
 
   @Override
   public byte[] execute(ServiceContext context, byte[] payload) {
-    if (logTimeFilter.test(context.getLogTimeMs())) {
+    if (requestFilter.test(context)) {
       accessNextValues(context);
     }
     return delegate.execute(context, payload);
@@ -55,7 +55,7 @@ final class LargeValueService implements Service {
   public Optional<Service> findRevision(int revision) {
     return delegate
         .findRevision(revision)
-        .map(service -> new LargeValueService(service, logTimeFilter));
+        .map(service -> new LargeValueService(service, requestFilter));
   }
 
   private static void accessNextValues(ServiceContext context) {

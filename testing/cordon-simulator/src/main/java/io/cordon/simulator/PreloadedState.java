@@ -7,6 +7,7 @@ import io.cordon.protocol.Invariants;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.replica.host.InitialStateSource;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -31,11 +32,13 @@ final class PreloadedState {
 
   /** Returns a source that has the state of each object whose genesis root is one of these. */
   static InitialStateSource createSource(Genesis genesis) {
-    return InitialStateSource.createFromStates(
-        object ->
-            Stream.of(STATE, LARGE_STATE)
-                .filter(state -> state.hasRoot(genesis.getObjects(object).getInitialStateRoot()))
-                .findFirst());
+    return InitialStateSource.createFromStates(object -> findState(genesis, object));
+  }
+
+  static Optional<ObjectState> findState(Genesis genesis, int object) {
+    return Stream.of(STATE, LARGE_STATE)
+        .filter(state -> state.hasRoot(genesis.getObjects(object).getInitialStateRoot()))
+        .findFirst();
   }
 
   private static ObjectState buildState(int entryCount) {

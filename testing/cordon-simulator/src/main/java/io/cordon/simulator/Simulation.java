@@ -7,6 +7,7 @@ import io.cordon.adversary.Coalition;
 import io.cordon.adversary.CompromisedNode;
 import io.cordon.consensus.Commit;
 import io.cordon.execution.ClassPathServiceResolver;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedCluster;
@@ -34,6 +35,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -60,11 +62,16 @@ public final class Simulation {
   /** Enables {@link LargeValueService}. Its result for an ordered batch must not change. */
   LongPredicate largeValueTimeFilter = _ -> false;
 
+  IntPredicate largeValueObjectFilter = _ -> true;
+
   private final ServiceResolver services =
       new ClassPathServiceResolver(
           List.of(
               new LargeValueService(
-                  new PrescriptionService(), timeMs -> largeValueTimeFilter.test(timeMs))));
+                  new PrescriptionService(),
+                  context ->
+                      largeValueObjectFilter.test(context.getObjectIndex())
+                          && largeValueTimeFilter.test(context.getLogTimeMs()))));
   private final Trace trace;
   final FaultInjector faults;
   final FaultyServices faultyServices = new FaultyServices();
@@ -89,7 +96,15 @@ public final class Simulation {
     faults =
         new FaultInjector(
             cluster, scenario.compromisedDomains(), this::getClusterState, trace::printLine);
-    monitor = new InvariantMonitor(cluster, services, faults::hasLostState, this::observeRecord);
+    monitor =
+        new InvariantMonitor(
+            cluster,
+            services,
+            object ->
+                PreloadedState.findState(scenario.cluster().getGenesis(), object)
+                    .orElse(ObjectState.EMPTY),
+            faults::hasLostState,
+            this::observeRecord);
     workload = new Workload(cluster, monitor.getOutcomeChecker(), trace);
     coalition = new Coalition(scenario.cluster().getIdentity());
   }
@@ -146,6 +161,7 @@ public final class Simulation {
     counts.put(
         "excluded_domains", (long) roster.getDomainCount() - roster.getActiveDomains().size());
     counts.put("excess_traffic_us", sumExcessTrafficUs());
+    counts.put("full_batches", monitor.countFullBatches());
     counts.put("requests_certified", (long) workload.getCertifiedCount());
     counts.put("requests_failed", (long) workload.getFailedCount());
     return new RunResult(scenario.seed(), failure, trace.getFingerprint(), counts);

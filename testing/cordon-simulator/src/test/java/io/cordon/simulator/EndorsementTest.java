@@ -179,7 +179,7 @@ class EndorsementTest {
     simulation.runForMs(3_000);
     assertThat(simulation.workload.getPendingReadCount()).as("reads without a receipt").isZero();
 
-    // The final read-back would exceed a batch's budget, which the reference replay does not model.
+    // Keeps the final read-back short.
     long endTimeMs = simulation.getClusterState().getLogTimeMs() + 500;
     simulation.largeValueTimeFilter = timeMs -> timeMs >= startTimeMs && timeMs < endTimeMs;
   }

@@ -9,6 +9,7 @@ import io.cordon.consensus.Commit;
 import io.cordon.consensus.CommitOutcome;
 import io.cordon.consensus.LogApplication;
 import io.cordon.consensus.proto.ConsensusMessage;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.ServiceResolver;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
@@ -31,8 +32,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Connects the checkers to a simulated cluster. Each check runs inside the step that could break
@@ -61,6 +64,7 @@ public final class InvariantMonitor {
   public InvariantMonitor(
       SimulatedCluster cluster,
       ServiceResolver services,
+      IntFunction<ObjectState> initialStates,
       IntPredicate domainLostState,
       Consumer<ManagementRecord> recordListener) {
     this.cluster = cluster;
@@ -68,7 +72,7 @@ public final class InvariantMonitor {
     ClusterIdentity identity = cluster.getTestCluster().getIdentity();
     Service service = services.findService(identity.getGenesis().getService()).orElseThrow();
     log = new ReferenceLog(identity);
-    histories = new ObjectHistories(identity, service, log);
+    histories = new ObjectHistories(identity, service, initialStates, log);
     management = new ManagementChecker(identity, log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     copies = new CopyChecker(cluster, histories);
@@ -141,6 +145,13 @@ public final class InvariantMonitor {
 
   public boolean isCorrectDomain(int domain) {
     return !compromisedDomains.get(domain);
+  }
+
+  /** Counts the ordered batches that refused a request as {@code BATCH_FULL}. */
+  public long countFullBatches() {
+    return IntStream.range(0, cluster.getTestCluster().getIdentity().getObjectCount())
+        .mapToLong(histories::getFullBatchCount)
+        .sum();
   }
 
   public ReferenceLog getLog() {

@@ -6,6 +6,8 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.execution.ObjectState;
+import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
@@ -30,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Each object's views, order and batches, from the reference log. It checks the order. */
@@ -44,6 +47,8 @@ final class ObjectHistories implements ReferenceLog.Listener {
 
   private final ClusterIdentity cluster;
   private final Service service;
+  private final IntFunction<ObjectState> initialStates;
+  private final Map<ByteString, ClientDirectory> clientsByDigest = new HashMap<>();
   private final Set<OrderEntry> abandonedEntries = new HashSet<>();
   private final List<List<Position>> positions = new ArrayList<>();
   private final List<SequentialReplay> replays = new ArrayList<>();
@@ -61,14 +66,19 @@ final class ObjectHistories implements ReferenceLog.Listener {
   /** The roster before the commit that is being checked. */
   private Roster roster;
 
-  ObjectHistories(ClusterIdentity cluster, Service service, ReferenceLog log) {
+  ObjectHistories(
+      ClusterIdentity cluster,
+      Service service,
+      IntFunction<ObjectState> initialStates,
+      ReferenceLog log) {
     state = log.getView();
-
+    recordClients();
+    this.initialStates = initialStates;
     this.cluster = cluster;
     this.service = service;
     for (int object = 0; object < cluster.getObjectCount(); object++) {
       positions.add(new ArrayList<>());
-      replays.add(new SequentialReplay(cluster, service));
+      replays.add(createReplay(object));
     }
     addViews(log.getRecords());
     roster = state.getRoster();
@@ -81,6 +91,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
 
   @Override
   public void onCommit(List<DomainBlock> blocks, CommitEffects effects) {
+    recordClients();
     addViews(effects.records());
     blocks.forEach(this::addVotes);
     for (GroupUpdate update : effects.update().getGroupsList()) {
@@ -156,6 +167,11 @@ final class ObjectHistories implements ReferenceLog.Listener {
     return replayObject(request.getObject()).findResult(MessageDigests.hashRequest(request));
   }
 
+  /** Counts only the batches that have been replayed. */
+  int getFullBatchCount(int object) {
+    return replays.get(object).getFullBatchCount();
+  }
+
   SequentialReplay replayObject(int object) {
     SequentialReplay replay = replays.get(object);
     while (findPosition(object, replay.getHeight() + 1) instanceof Position next) {
@@ -173,6 +189,17 @@ final class ObjectHistories implements ReferenceLog.Listener {
       replay.executeBatch(next.entry, batch);
     }
     return replay;
+  }
+
+  private SequentialReplay createReplay(int object) {
+    return new SequentialReplay(
+        cluster,
+        service,
+        new ReferenceExecution(cluster, service, initialStates.apply(object), clientsByDigest));
+  }
+
+  private void recordClients() {
+    clientsByDigest.putIfAbsent(state.getClients().getConfigDigest(), state.getClients());
   }
 
   private void addViews(List<ManagementRecord> records) {
@@ -282,7 +309,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
             .skip(entry.getAbandonedHeight())
             .forEach(later -> abandonedEntries.add(later.entry));
       }
-      replays.set(object, new SequentialReplay(cluster, service));
+      replays.set(object, createReplay(object));
     }
     history.add(new Position(entry, MessageDigests.hashOrderEntry(entry), activeTimeMs));
   }

@@ -15,32 +15,43 @@ import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's history, executed on a hash map. It shares only the service with the replicas. It
- * assumes what the workload guarantees: clients have all roles and never reuse a request id.
+ * One object's history, executed on a hash map. It shares only the service with the replicas, and
+ * the exact end of a full batch, which {@link BatchBudget} bounds. It assumes what the workload
+ * guarantees: clients have all roles and never reuse a request id.
  */
 final class SequentialReplay {
-  private record Value(byte[] bytes, long expiresAtMs) {}
+  private record Value(byte[] bytes, long expiresAtMs, long height) {}
 
   private final ClusterIdentity cluster;
   private final Service service;
   private final Map<ByteString, Value> values = new HashMap<>();
   private final Map<ByteString, Result> resultsByRequestDigest = new HashMap<>();
   private final List<Result> changes = new ArrayList<>();
+  private final ReferenceExecution reference;
   private long height;
+  private int maxValueBytes;
+  private int fullBatchCount;
 
-  SequentialReplay(ClusterIdentity cluster, Service service) {
+  SequentialReplay(ClusterIdentity cluster, Service service, ReferenceExecution reference) {
+    this.reference = reference;
     this.cluster = cluster;
     this.service = service;
   }
 
   long getHeight() {
     return height;
+  }
+
+  int getFullBatchCount() {
+    return fullBatchCount;
   }
 
   /** Returns the result of the request's only execution, or null if it has not executed. */
@@ -55,7 +66,13 @@ final class SequentialReplay {
 
   void executeBatch(OrderEntry entry, Batch batch) {
     height = entry.getHeight();
+    reference.addBatch(entry, batch);
+    BatchBudget budget = new BatchBudget(maxValueBytes, reference::findFirstFullIndex);
     for (int index = 0; index < batch.getRequestsCount(); index++) {
+      if (!budget.tryStartRequest(index)) {
+        fullBatchCount++;
+        return;
+      }
       Request request = batch.getRequests(index).getRequest();
       ByteString digest = MessageDigests.hashRequest(request);
       if (resultsByRequestDigest.containsKey(digest)
@@ -63,8 +80,9 @@ final class SequentialReplay {
           || !isExecutable(entry, batch.getRequests(index), digest)) {
         continue;
       }
-      Context context = new Context(entry, request);
+      Context context = new Context(entry, request, budget);
       byte[] payload = service.execute(context, request.getPayload().toByteArray());
+      maxValueBytes = Math.max(maxValueBytes, payload.length);
       Result result =
           Result.newBuilder()
               .setRequestDigest(digest)
@@ -75,7 +93,7 @@ final class SequentialReplay {
               .setLogTimeMs(entry.getLogTimeMs())
               .build();
       resultsByRequestDigest.put(digest, result);
-      if (context.written) {
+      if (!context.writtenKeys.isEmpty()) {
         changes.add(result.toBuilder().setRequestDigest(FeedChecker.hashContent(request)).build());
       }
     }
@@ -103,18 +121,50 @@ final class SequentialReplay {
   private final class Context implements ServiceContext {
     private final OrderEntry entry;
     private final Request request;
-    private boolean written;
+    private final BatchBudget budget;
+    private final Set<ByteString> usedKeys = new HashSet<>();
+    private final Set<ByteString> writtenKeys = new HashSet<>();
 
-    Context(OrderEntry entry, Request request) {
+    Context(OrderEntry entry, Request request, BatchBudget budget) {
+      this.budget = budget;
       this.entry = entry;
       this.request = request;
     }
 
     @Override
     public Optional<byte[]> get(byte[] key) {
-      return Optional.ofNullable(values.get(ByteString.copyFrom(key)))
-          .filter(value -> entry.getLogTimeMs() < value.expiresAtMs)
-          .map(Value::bytes);
+      ByteString keyBytes = ByteString.copyFrom(key);
+      chargeLookup(keyBytes);
+      Optional<byte[]> visible = findVisibleValue(keyBytes).map(Value::bytes);
+      // The retention can keep an expired value visible to a replica.
+      budget.chargeOperation(
+          key.length + visible.map(bytes -> bytes.length).orElse(0),
+          key.length + (values.get(keyBytes) instanceof Value value ? value.bytes.length : 0));
+      return visible;
+    }
+
+    private Optional<Value> findVisibleValue(ByteString key) {
+      return Optional.ofNullable(values.get(key))
+          .filter(value -> entry.getLogTimeMs() < value.expiresAtMs);
+    }
+
+    /** A lookup costs the key's page in the state before the batch. */
+    private void chargeLookup(ByteString key) {
+      if (usedKeys.add(key)) {
+        budget.chargeLookup(
+            findVisibleValue(key)
+                .filter(value -> value.height < height)
+                .map(value -> value.bytes.length)
+                .orElse(0));
+      }
+    }
+
+    private void chargeWrite(ByteString key, int valueBytes) {
+      chargeLookup(key);
+      budget.chargeOperation(key.size() + valueBytes, key.size() + valueBytes);
+      if (writtenKeys.add(key)) {
+        budget.chargeFirstWrite();
+      }
     }
 
     @Override
@@ -124,13 +174,14 @@ final class SequentialReplay {
 
     @Override
     public void put(byte[] key, byte[] value, long expiresAtMs) {
-      written = true;
-      values.put(ByteString.copyFrom(key), new Value(value, expiresAtMs));
+      chargeWrite(ByteString.copyFrom(key), value.length);
+      maxValueBytes = Math.max(maxValueBytes, value.length);
+      values.put(ByteString.copyFrom(key), new Value(value, expiresAtMs, height));
     }
 
     @Override
     public void delete(byte[] key) {
-      written = true;
+      chargeWrite(ByteString.copyFrom(key), 0);
       values.remove(ByteString.copyFrom(key));
     }
 
@@ -169,7 +220,8 @@ final class SequentialReplay {
 
     @Override
     public void chargeBudget(long units) {
-      // No request of the workload comes near its budget.
+      // No request of the workload comes near its own budget.
+      budget.chargeUnits(units);
     }
   }
 }
