@@ -61,6 +61,7 @@ public final class BlockFetcher {
   private final Environment environment;
   private final LocalLog log;
   private final Peers peers;
+  private final LinkTimeout linkTimeout;
   private final LongConsumer requestCounter;
   private final Map<Integer, Long> failureTimesMs = new HashMap<>();
 
@@ -72,7 +73,8 @@ public final class BlockFetcher {
   private long roundRequestTimeoutMs = Long.MIN_VALUE;
   private long nextQueryMs = Long.MIN_VALUE;
 
-  public BlockFetcher(Environment environment, LocalLog log, Peers peers) {
+  public BlockFetcher(Environment environment, LocalLog log, Peers peers, LinkTimeout linkTimeout) {
+    this.linkTimeout = linkTimeout;
     this.environment = environment;
     this.log = log;
     this.peers = peers;
@@ -106,9 +108,14 @@ public final class BlockFetcher {
       scheduled = true;
       long deadlineMs = environment.getMonotonicTimeMs() + LAGGING_REQUEST_DELAY_MS;
       environment.schedule(
-          peers.isBehindByRounds(LAG_ROUNDS) ? LAGGING_REQUEST_DELAY_MS : FIRST_REQUEST_DELAY_MS,
+          peers.isBehindByRounds(LAG_ROUNDS) ? getLaggingDelayMs() : FIRST_REQUEST_DELAY_MS,
           () -> sendRequestsAfterQueuedBlocks(deadlineMs));
     }
+  }
+
+  /** A reply can have a whole round, so on a slow link they would displace the pages. */
+  private long getLaggingDelayMs() {
+    return LAGGING_REQUEST_DELAY_MS * linkTimeout.getTimeoutMs() / LinkTimeout.MIN_MS;
   }
 
   /**

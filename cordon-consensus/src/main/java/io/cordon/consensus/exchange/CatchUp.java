@@ -14,6 +14,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -84,14 +85,19 @@ public final class CatchUp {
   private final Peers peers;
   private final LongConsumer snapshotCounter;
   private final ServerRanking ranking;
-  private final LinkTimeout linkTimeout = new LinkTimeout();
+  private final LinkTimeout linkTimeout;
+
+  /** The servers whose page has timed out. Each can still deliver it. */
+  private final BitSet lateServers = new BitSet();
+
   private @Nullable Session session;
   private boolean behindAtLastTick;
   private boolean ownDomainAnswered;
   private long sessionEndMs;
   private long feedUpdateMs;
 
-  public CatchUp(HostContext context, LocalLog log, Peers peers) {
+  public CatchUp(HostContext context, LocalLog log, Peers peers, LinkTimeout linkTimeout) {
+    this.linkTimeout = linkTimeout;
     this.context = context;
     this.environment = context.environment();
     this.log = log;
@@ -110,12 +116,12 @@ public final class CatchUp {
     ranking.discardExpired(nowMs);
     List<Peers.Peer> candidates = listCandidates();
     Peers.Peer server = selectServer(candidates);
+    linkTimeout.recordTick(includesCorrectDomain(candidates), nowMs);
+    if (!linkTimeout.isLagging()) {
+      lateServers.clear();
+    }
     if (session != null && !session.offeringPage) {
       checkTimeout(session, server, nowMs);
-    }
-    // Hostile claims alone must not raise the timeout, or they could prepare a long one.
-    if (session == null && !includesCorrectDomain(candidates)) {
-      linkTimeout.resetTimeout();
     }
     if (session == null && server != null && behindAtLastTick) {
       if (nowMs - sessionEndMs >= scaleByFailures(FAILURE_BACKOFF_MS, server.host) / 2) {
@@ -152,6 +158,13 @@ public final class CatchUp {
     session.offeringPage = true;
     session.recordReply(page.getSerializedSize(), environment.getMonotonicTimeMs());
     return true;
+  }
+
+  /** Returns whether a page of {@code host} is the one whose request has timed out. */
+  public boolean tryAcceptLatePage(int host) {
+    boolean late = lateServers.get(host);
+    lateServers.clear(host);
+    return late;
   }
 
   public boolean isOfferingPage(int host) {
@@ -280,6 +293,7 @@ public final class CatchUp {
       requestChunk(current, current.download);
     } else {
       linkTimeout.recordTimeout();
+      lateServers.set(current.host, current.download == null && linkTimeout.isLagging());
       closeSession(current, true);
     }
   }

@@ -7,14 +7,32 @@ package io.cordon.consensus.exchange;
  * <p>Only a timeout raises the value, so a server cannot gain time by replying slowly. A correct
  * server on a fast link undoes what the silent servers before it have added.
  */
-final class LinkTimeout {
+public final class LinkTimeout {
   static final int MIN_MS = 300;
   static final int MAX_DOUBLINGS = 4;
 
   private static final int MAX_MS = MIN_MS << MAX_DOUBLINGS;
   private static final int LATENCY_FACTOR = 2;
 
+  /**
+   * A saturated link delays the other domains' claims too, so they can be missing for this long.
+   */
+  private static final int MAX_CLAIM_GAP_MS = MAX_MS;
+
   private long timeoutMs = MIN_MS;
+  private long lagEndMs = Long.MIN_VALUE;
+  private boolean lagging;
+
+  /** Hostile claims alone must not raise the timeout, or they could prepare a long one. */
+  void recordTick(boolean isCorrectDomainAhead, long nowMs) {
+    lagEndMs = isCorrectDomainAhead ? nowMs + MAX_CLAIM_GAP_MS : lagEndMs;
+    lagging = nowMs < lagEndMs;
+    timeoutMs = lagging ? timeoutMs : MIN_MS;
+  }
+
+  boolean isLagging() {
+    return lagging;
+  }
 
   long getTimeoutMs() {
     return timeoutMs;
@@ -29,9 +47,5 @@ final class LinkTimeout {
     long lowerBoundMs =
         maxReplyBytes >= LogServer.PAGE_BYTES / 2 ? MIN_MS : Math.max(MIN_MS, timeoutMs / 2);
     timeoutMs = Math.clamp(LATENCY_FACTOR * maxLatencyMs, lowerBoundMs, timeoutMs);
-  }
-
-  void resetTimeout() {
-    timeoutMs = MIN_MS;
   }
 }

@@ -6,6 +6,7 @@ import io.cordon.consensus.dag.BlockKey;
 import io.cordon.consensus.exchange.BlockFetcher;
 import io.cordon.consensus.exchange.CatchUp;
 import io.cordon.consensus.exchange.ForkDetector;
+import io.cordon.consensus.exchange.LinkTimeout;
 import io.cordon.consensus.exchange.LogServer;
 import io.cordon.consensus.exchange.Peers;
 import io.cordon.consensus.intake.BlockSource;
@@ -45,6 +46,12 @@ final class MessageHandler {
    */
   private static final int BLOCKS_PER_SLICE = 128;
 
+  private enum PageKind {
+    AWAITED,
+    LATE,
+    UNREQUESTED
+  }
+
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
@@ -61,8 +68,9 @@ final class MessageHandler {
     this.log = log;
     this.peers = peers;
     this.failover = failover;
-    this.fetcher = new BlockFetcher(context.environment(), log, peers);
-    this.catchUp = new CatchUp(context, log, peers);
+    LinkTimeout linkTimeout = new LinkTimeout();
+    this.fetcher = new BlockFetcher(context.environment(), log, peers, linkTimeout);
+    this.catchUp = new CatchUp(context, log, peers, linkTimeout);
     this.server = new LogServer(context, log, peers);
     this.forkDetector = new ForkDetector(context, log, peers);
     this.rejectionCounter =
@@ -187,36 +195,44 @@ final class MessageHandler {
       case RANGE_PAGE -> {
         if (!isPenalized(host, domain)) {
           RangePage page = message.getRangePage();
-          offerPage(host, domain, page, 0, catchUp.tryStartPage(host, page));
+          offerPage(host, domain, page, 0, classifyPage(host, page));
         }
       }
       default -> throw createBodyException(message);
     }
   }
 
+  private PageKind classifyPage(int host, RangePage page) {
+    if (catchUp.tryStartPage(host, page)) {
+      return PageKind.AWAITED;
+    }
+    return catchUp.tryAcceptLatePage(host) ? PageKind.LATE : PageKind.UNREQUESTED;
+  }
+
   /**
    * Offers one slice of the blocks in each event. Of a page that is not requested, only one counts.
    */
-  private void offerPage(int host, int domain, RangePage page, int startIndex, boolean requested)
+  private void offerPage(int host, int domain, RangePage page, int startIndex, PageKind kind)
       throws InvalidMessageException {
+    boolean requested = kind != PageKind.UNREQUESTED;
     int endIndex = Math.min(page.getBlocksCount(), startIndex + BLOCKS_PER_SLICE);
     offerBlocks(host, domain, page.getBlocksList().subList(startIndex, endIndex), requested);
     if (requested && endIndex < page.getBlocksCount()) {
-      context.environment().defer(() -> continuePage(host, domain, page, endIndex));
+      context.environment().defer(() -> continuePage(host, domain, page, endIndex, kind));
       return;
     }
     log.offerEpochChanges(page.getEpochChangesList(), domain);
-    if (requested) {
+    if (kind == PageKind.AWAITED) {
       catchUp.onRangePage(host, page);
     }
   }
 
-  private void continuePage(int host, int domain, RangePage page, int startIndex) {
-    if (!catchUp.isOfferingPage(host) || forkDetector.isHalting()) {
+  private void continuePage(int host, int domain, RangePage page, int startIndex, PageKind kind) {
+    if ((kind == PageKind.AWAITED && !catchUp.isOfferingPage(host)) || forkDetector.isHalting()) {
       return;
     }
     try {
-      offerPage(host, domain, page, startIndex, /* requested= */ true);
+      offerPage(host, domain, page, startIndex, kind);
     } catch (InvalidMessageException e) {
       rejectMessage(host, Channel.CATCH_UP, e);
     }

@@ -2,6 +2,7 @@ package io.cordon.consensus.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +24,19 @@ final class LinkTimeoutTest {
     timeout.recordUsefulSession(latencyMs, replyBytes);
 
     assertThat(timeout.getTimeoutMs()).as(description).isEqualTo(expectedMs);
+  }
+
+  @Test
+  void aRaisedTimeoutOutlastsAGapInTheClaimsButNotTheLag() {
+    LinkTimeout timeout = new LinkTimeout();
+    timeout.recordTick(/* isCorrectDomainAhead= */ true, 0);
+    timeout.recordTimeout();
+
+    timeout.recordTick(/* isCorrectDomainAhead= */ false, 4_000);
+    assertThat(timeout.getTimeoutMs()).isEqualTo(600);
+
+    timeout.recordTimeout();
+    timeout.recordTick(/* isCorrectDomainAhead= */ false, 5_000);
+    assertThat(timeout.getTimeoutMs()).isEqualTo(300);
   }
 }

@@ -2,8 +2,10 @@ package io.cordon.consensus.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.runtime.Channel;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,40 @@ final class SlowLinkCatchUpTest {
       cluster.waitUntil(() -> countLagRounds(cluster) < 4, 2_500);
     }
     assertThat(ignoredCount[0]).isPositive();
+  }
+
+  /** Only the first request gets a page, 2 s later. No fetch is answered. */
+  @Test
+  void aPageCountsInFullAfterItsTimeout() {
+    LogCluster cluster = startCluster();
+    cluster.crashDomain(SLOW_HOST);
+    cluster.runForMs(10_000);
+    boolean[] answered = {false};
+    boolean[] delivering = {false};
+    cluster.network.addFilter(
+        (sender, receiver, channel, message) -> {
+          ConsensusMessage parsed = Messages.parseTrusted(ConsensusMessage.parser(), message);
+          if (receiver == SLOW_HOST && parsed.hasRangePage() && !answered[0]) {
+            answered[0] = true;
+            Runnable delivery =
+                () -> {
+                  delivering[0] = true;
+                  cluster.injectMessage(sender, receiver, channel, message);
+                  delivering[0] = false;
+                };
+            cluster.simulation.getScheduler().scheduleMs(2_000, delivery);
+          }
+          return delivering[0] || !(parsed.hasRangePage() || parsed.hasFetchRequest());
+        });
+    cluster.startHost(SLOW_HOST);
+    cluster.runForMs(1_500);
+    long startRound = cluster.getHost(SLOW_HOST).log.getDag().getQuorumRound();
+
+    cluster.runForMs(1_500);
+
+    // The first 128 blocks, which count of any page, are less than 8 rounds.
+    assertThat(cluster.getHost(SLOW_HOST).log.getDag().getQuorumRound() - startRound)
+        .isGreaterThan(20);
   }
 
   private static LogCluster startCluster() {
