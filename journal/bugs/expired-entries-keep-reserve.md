@@ -26,5 +26,7 @@ A backoff after intervals that free nothing was rejected on paper: the tester's 
 
 **Many expiring entries renewed the exemption,** as a model found by reading. One request cannot do that, because each write costs a page of its 512 KiB. But all short hosts admit one at the same time: with seven, the state grew by about 110 KB every 5.5 s. The expired pages must now also exceed the state's growth since the shortage began, so that a purge could undo it. `DiskReserveTest` failed without that. A restart, or a moment with enough space, starts the count again.
 
+**Still open: many objects.** The 1 MiB counts for each object. With 49 MB of expired entries in 64 objects, a host still refused after 120 s of requests; with 2 objects it recovered. `SpreadExpiryTest.aHostFreesTheExpiredEntriesOfManyObjects` is an expected failure. A sum over the host's objects was not attempted: it would again let every object's requests leave the reason for the next. A host whose free space holds no new version cannot purge either. A draft of that test showed it with 12 MB in 2 objects and 10 MiB free.
+
 **Cost.** A field of `Batch`, which earlier releases discarded before they hashed a batch, so their heights replay as they ran. Hosts with space do not set it.
 A hostile proposer can make a batch purge 2 MiB, which counts as its execution units. Without any requests, nothing is purged.

@@ -10,4 +10,4 @@
 
 **Cost.** With groups of 7, a member waits up to 216 commits longer.
 
-**Limit.** Two resignations can still coincide if one takes over 24 commits. A resigned copy stays on disk, so no write is lost.
+**Limit.** Two resignations can still coincide if one takes over 24 commits. A resigned copy stays on disk, so no write is lost. `DiskSpaceTest.membersWhoseResignationsAreLateKeepTheirQuorum` shows that with a delay of 40 commits, and is an expected failure. Longer turns would only move the limit. Only a rule of the log can refuse the second resignation.

@@ -2,10 +2,15 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedStateDisk;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RefusalReason;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +110,31 @@ class DiskSpaceTest {
 
   @Test
   void membersWhoseChangesAllDoNotFitKeepTheirQuorum() {
+    assertUnwritableMembersKeepQuorum();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The next member's turn starts before a late resignation is committed",
+      messagePattern = "members after the resignations")
+  void membersWhoseResignationsAreLateKeepTheirQuorum() {
+    Set<Payload> delayedPayloads = Collections.newSetFromMap(new IdentityHashMap<>());
+    harness.log.filter =
+        (host, payload) -> {
+          if (payload.getResignedReplicaIdsCount() == 0 || !delayedPayloads.add(payload)) {
+            return true;
+          }
+          long delayMs = 40 * harness.log.roundIntervalMs;
+          harness
+              .cluster
+              .getScheduler()
+              .scheduleMs(delayMs, () -> harness.log.submitPayload(host, payload));
+          return false;
+        };
+    assertUnwritableMembersKeepQuorum();
+  }
+
+  private void assertUnwritableMembersKeepQuorum() {
     List<SimulatedStateDisk> disks =
         IntStream.range(0, 5).mapToObj(host -> harness.getHost(host).getStateDisk()).toList();
     disks.forEach(disk -> disk.setCapacityBytes(STATE_BYTES * 18 / 10));
@@ -117,6 +147,7 @@ class DiskSpaceTest {
     harness.cluster.runForMs(75_000);
 
     assertThat(harness.group.getView().getMembersCount())
+        .as("members after the resignations")
         .isEqualTo(Views.getQuorum(harness.group.getView()));
   }
 

@@ -1,0 +1,66 @@
+package io.cordon.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedStateDisk;
+import io.cordon.replica.host.InitialStateSource;
+import org.junit.jupiter.api.Test;
+
+/** A host is below its disk reserve because of 49 MB of expired entries. */
+class SpreadExpiryTest {
+  private static final int REQUEST_COUNT = 256;
+
+  @Test
+  void aHostFreesTheExpiredEntriesOfFewObjects() {
+    assertRecoversFromShortage(/* objectCount= */ 2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Only an object with 1 MiB of expired entries admits a request that purges them",
+      messagePattern = "shortage after the expiry")
+  void aHostFreesTheExpiredEntriesOfManyObjects() {
+    assertRecoversFromShortage(/* objectCount= */ 64);
+  }
+
+  private static void assertRecoversFromShortage(int objectCount) {
+    ReplicaHarness harness =
+        new ReplicaHarness(
+            ReplicaHarness.createBuilder(1)
+                .setObjects(objectCount, 1)
+                .setCapacity(2 * objectCount)
+                .customizeGenesis(
+                    genesis ->
+                        genesis
+                            .getObjectsBuilderList()
+                            .forEach(object -> object.addPinnedDomains(0))),
+            _ -> InitialStateSource.NONE,
+            1);
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      String payload = CounterService.EXPIRING_FILL_PREFIX + index;
+      harness.waitForCount(
+          harness.sendRequest(0, harness.createRequest(0, index % objectCount, payload)));
+    }
+    sendIncrements(harness, objectCount, 10_000);
+    harness.cluster.runForMs(CounterService.FILL_LIFETIME_MS);
+    SimulatedStateDisk disk = harness.getHost(0).getStateDisk();
+    // The host frees its garbage first.
+    for (int round = 0; round < 4; round++) {
+      disk.setCapacityBytes(disk.countBytes() + (18 << 20));
+      harness.cluster.runForMs(10_000);
+    }
+    assertThat(harness.getReplicas(0).findDiskShortage()).isNotEmpty();
+
+    sendIncrements(harness, objectCount, 120_000);
+
+    assertThat(harness.getReplicas(0).findDiskShortage()).as("shortage after the expiry").isEmpty();
+  }
+
+  private static void sendIncrements(ReplicaHarness harness, int objectCount, long durationMs) {
+    for (int step = 0; step < durationMs / 50; step++) {
+      harness.sendRequest(0, harness.createRequest(0, step % objectCount, ""));
+      harness.cluster.runForMs(50);
+    }
+  }
+}
