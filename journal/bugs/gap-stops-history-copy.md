@@ -8,11 +8,13 @@
 
 **Test.** `ChangeHistoryStatusTest.aNewCopyFetchesTheBlocksBeforeAGap` failed without the fix.
 
-**Only the newest gap was searched again.** A model showed on four real hosts that behind a permanent gap, blocks whose only holder was down during the first pass were not copied when it returned. The walk now remembers every skipped block, and searches the next older one when all hosts deny a gap. `anOlderGapIsFilledWhenItsOnlySourceAnswersAgain` failed without that. While another host stays silent, the older gaps still wait, and an audit still reads no block before a gap.
+**Only the newest gap was searched again.** A model showed on four real hosts that behind a permanent gap, blocks whose only holder was down during the first pass were not copied when it returned. The walk now remembers every skipped block, and searches the next older one when all hosts deny a gap. `anOlderGapIsFilledWhenItsOnlySourceAnswersAgain` failed without that.
+
+**A silent host stopped the search of older gaps, and audits ended at a gap.** A model found both by reading, and unit tests reproduced them. A search now yields to the next gap after a minute. A chain with gaps has an audit of its own, which skips the known gaps; it replaces the alternation of audit and search. `anOlderGapIsSearchedWhileAHostDoesNotAnswerForANewerOne` and the cases of `anAuditRepairsADamagedBlockOnEitherSideOfAGap` before the gap failed without that. Such an audit reads at half the usual rate.
 
 **Cost.** Up to four more searches for a long gap, each of a minute if a host is silent.
 
-**What remains.** No link names the blocks between that earlier one and the gap, so nobody can verify or copy them until the gap is filled.
+**What remains.** No link names the blocks between that earlier one and the gap, so nobody can verify or copy them until the gap is filled. `theBlocksThatNoLinkNamesAreCopied` is the expected failure. A consumer cannot verify them either, and copying them unverified would let a hostile host fill a disk.
 
 ## Removals ignored hosts that do not answer
 

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.protocol.Messages;
@@ -10,6 +11,7 @@ import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +19,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a copy reports that its change history is complete. */
 class ChangeHistoryStatusTest {
@@ -24,6 +28,10 @@ class ChangeHistoryStatusTest {
   private static final long SMALL_DISK_BYTES = 22 << 20;
 
   private final ReplicaHarness harness = new ReplicaHarness(4);
+
+  /** Host 1 gets no transfer message of {@link #HOST}. */
+  private final SimulatedNetwork.Filter silentHostFilter =
+      (from, to, channel, _) -> from != HOST || to != 1 || channel != Channel.TRANSFER;
 
   @Test
   void aNewCopyIsCompleteOnlyWhenTheBlocksOfARetiredCopyAreDurable() {
@@ -177,6 +185,78 @@ class ChangeHistoryStatusTest {
         .isLessThan(25_000);
     harness.cluster.getNetwork().removeFilter(filter);
     harness.waitUntil(this::isHistoryComplete, 25_000);
+  }
+
+  @Test
+  void anOlderGapIsSearchedWhileAHostDoesNotAnswerForANewerOne() {
+    Set<Long> sequences = new TreeSet<>();
+    SimulatedNetwork.Filter olderFilter = createGapFilter(64, new TreeSet<>());
+    SimulatedNetwork.Filter newerFilter = createGapFilter(100, sequences);
+    copyHistoryWithGaps(/* hasSilentHost= */ true, olderFilter, newerFilter);
+    assertThat(sequences).doesNotContain(1L);
+
+    harness.cluster.getNetwork().removeFilter(olderFilter);
+    harness.cluster.runForMs(240_000);
+    assertThat(sequences).containsAll(LongStream.rangeClosed(1, 64).boxed().toList());
+    assertThat(isHistoryComplete()).isFalse();
+
+    // The silent host is still asked for the newer gap.
+    harness.cluster.getNetwork().removeFilter(silentHostFilter);
+    harness.cluster.getNetwork().removeFilter(newerFilter);
+    harness.waitUntil(this::isHistoryComplete, 25_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, false", "30, true", "120, false", "120, true"})
+  void anAuditRepairsADamagedBlockOnEitherSideOfAGap(int sequence, boolean hasSilentHost) {
+    Set<Long> sequences = new TreeSet<>();
+    copyHistoryWithGaps(hasSilentHost, createGapFilter(100, sequences));
+    sequences.clear();
+    byte[] payload = formatPayload(sequence).getBytes(StandardCharsets.UTF_8);
+    assertThat(harness.getHost(HOST).getChangeDisk().files.flipBits(payload)).isPositive();
+
+    harness.cluster.runForMs(720_000);
+
+    assertThat(sequences).contains((long) sequence);
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Only the missing block 100 has the digest of block 99",
+      messagePattern = "(?s).*copied sequences.*")
+  void theBlocksThatNoLinkNamesAreCopied() {
+    Set<Long> sequences = new TreeSet<>();
+    copyHistoryWithGaps(/* hasSilentHost= */ false, createGapFilter(100, sequences));
+
+    assertThat(sequences).contains(64L, 101L).as("copied sequences").contains(65L, 99L);
+  }
+
+  /** Writes 140 blocks, and lets a new copy finish its first pass over them. */
+  private void copyHistoryWithGaps(boolean hasSilentHost, SimulatedNetwork.Filter... gapFilters) {
+    harness.group.recordsChanges = true;
+    harness.getHost(HOST).eraseDisk();
+    harness.removeMember(HOST);
+    for (int sequence = 1; sequence <= 140; sequence++) {
+      harness.waitForCount(
+          harness.sendRequest(0, harness.createRequest(0, 0, formatPayload(sequence))));
+    }
+    harness.runLoad(0, 3_000);
+    if (hasSilentHost) {
+      harness.cluster.getNetwork().addFilter(silentHostFilter);
+    }
+    List.of(gapFilters).forEach(harness.cluster.getNetwork()::addFilter);
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(100);
+    harness.group.addCandidate(HOST);
+    harness.cluster.runForMs(180_000);
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
+  }
+
+  private static String formatPayload(int sequence) {
+    return "payload-%03d".formatted(sequence);
   }
 
   private void writeLargeBlocks(int batchCount) {

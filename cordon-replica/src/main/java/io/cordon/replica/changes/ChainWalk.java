@@ -6,6 +6,8 @@ import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.replica.execution.ExecutionPipeline;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,13 +34,11 @@ final class ChainWalk {
   /** Non-null while the host lacks the block at the position. */
   @Nullable BlockSearch search;
 
-  /** The search of the gap, while an audit has its turn. */
-  @Nullable BlockSearch pausedSearch;
+  /** Non-null while the chain is checked and has a gap. */
+  @Nullable GapAudit audit;
 
-  long nextSearchMs;
-
-  /** The position of that audit, while the search has its turn. Null before the head. */
-  @Nullable Position auditPosition;
+  /** Whether a host has not denied a gap since the searches last started at the newest one. */
+  boolean hasUndecidedGap;
 
   /** The block that no host has supplied and that is searched or was searched last, or null. */
   @Nullable Position gap;
@@ -76,25 +76,18 @@ final class ChainWalk {
       linkTargets.put(
           sequence, new Position(sequence, head.getDigests(level), head.getLogTimesMs(level)));
     }
-    segmentStart = new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0));
+    segmentStart = getHeadPosition(head);
     return segmentStart;
   }
 
-  /** Gives the turn to an audit until {@code endMs}. */
-  void pauseSearch(long endMs) {
-    pausedSearch = search;
-    nextSearchMs = endMs;
-    search = null;
-    position = auditPosition;
+  static Position getHeadPosition(ChangeHead head) {
+    return new Position(head.getSequence(), head.getDigests(0), head.getLogTimesMs(0));
   }
 
-  void resumeSearchIfDue(long nowMs) {
-    if (pausedSearch != null && nowMs >= nextSearchMs && !reading) {
-      search = pausedSearch;
-      pausedSearch = null;
-      auditPosition = position;
-      position = gap;
-    }
+  /** Returns the nearest block before {@code skipped} that a link names, or the chain's origin. */
+  Position findTargetBefore(Position skipped) {
+    Map.Entry<Long, Position> target = linkTargets.lowerEntry(skipped.sequence);
+    return target == null ? new Position(0, skipped.digest, 0) : target.getValue();
   }
 
   /** Moves to the nearest gap before {@code sequence}, and returns whether there is one. */
@@ -110,10 +103,12 @@ final class ChainWalk {
     return true;
   }
 
-  /** Ends the alternation of an audit and the search of the gap. */
-  void clearPausedWork() {
-    pausedSearch = null;
-    auditPosition = null;
+  void moveToNewestGap() {
+    position = skippedGap == null ? gap : skippedGap;
+    segmentStart = Objects.requireNonNull(position);
+    skippedGap = null;
+    search = null;
+    hasUndecidedGap = false;
   }
 
   void addLinkTargets(ChangeBlock block) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ final class ChangeBackfill {
   private static final long SLOW_REPLY_MS = 250;
   private static final long RETRY_DELAY_MS = 2_000;
   private static final long GAP_RETRY_DELAY_MS = 10_000;
+  private static final long MAX_GAP_TURN_MS = 60_000;
   private static final long PASS_INTERVAL_MS = 600_000;
   private static final long AUDIT_READ_INTERVAL_MS = 1_000;
   private static final int MAX_OPEN_READS = 16;
@@ -66,6 +68,7 @@ final class ChangeBackfill {
   private final Map<Integer, Long> lastFailuresMsByHost = new HashMap<>();
   private int openReadCount;
   private long nextAuditReadMs = Long.MIN_VALUE;
+  private long nextGapAuditReadMs = Long.MIN_VALUE;
   private long nextRequestMs = Long.MIN_VALUE;
   private boolean stepScheduled;
 
@@ -173,6 +176,7 @@ final class ChangeBackfill {
     if (!context.clusterState.isInitialized()) {
       return;
     }
+    continueGapAudits();
     for (ChainWalk walk : List.copyOf(walksByObject.values())) {
       if (walk.search instanceof BlockSearch search && search.isInRound()
           ? tryContinueRound(walk, search)
@@ -184,7 +188,6 @@ final class ChangeBackfill {
 
   private boolean tryStartRead(ChainWalk walk) {
     long nowMs = context.getNowMs();
-    walk.resumeSearchIfDue(nowMs);
     boolean isAudit = walk.checked && walk.search == null;
     if (walk.reading
         || nowMs < walk.nextReadMs
@@ -238,6 +241,89 @@ final class ChangeBackfill {
         });
   }
 
+  /** Gives every second audit read to the chains with gaps, the longest waiting first. */
+  private void continueGapAudits() {
+    long nowMs = context.getNowMs();
+    ChainWalk next = null;
+    long oldestTimeMs = nowMs;
+    for (ChainWalk walk : walksByObject.values()) {
+      if (!walk.checked || walk.gap == null) {
+        walk.audit = null;
+      } else if (walk.audit == null) {
+        walk.audit = new GapAudit(nowMs + PASS_INTERVAL_MS);
+      } else if (!walk.audit.reading && walk.audit.nextReadMs < oldestTimeMs) {
+        next = walk;
+        oldestTimeMs = walk.audit.nextReadMs;
+      }
+    }
+    if (next != null
+        && next.audit instanceof GapAudit audit
+        && nowMs >= Math.max(nextAuditReadMs, nextGapAuditReadMs)
+        && !isSaturated()) {
+      nextAuditReadMs = nowMs + AUDIT_READ_INTERVAL_MS;
+      nextGapAuditReadMs = nowMs + 2 * AUDIT_READ_INTERVAL_MS;
+      audit.nextReadMs = nowMs;
+      startAuditRead(next, audit);
+    }
+  }
+
+  private void startAuditRead(ChainWalk walk, GapAudit audit) {
+    if (!(walk.execution.findState() instanceof ObjectState state)) {
+      return;
+    }
+    audit.reading = true;
+    if (audit.position instanceof Position position) {
+      store.checkChain(
+          walk.createPath(position, /* afterSequence= */ 0, store.getExpiryTimeMs()),
+          /* skipsSpan= */ false,
+          block -> finishAuditRead(walk, audit, position, block.orElse(null)),
+          () -> finishAuditRead(walk, audit, position, /* block= */ null));
+    } else {
+      headReads.addTask(
+          () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
+          head -> {
+            audit.reading = false;
+            audit.head = head;
+            audit.position = ChainWalk.getHeadPosition(head);
+          },
+          _ -> audit.reading = false);
+    }
+  }
+
+  /** A missing block that is no known gap starts a pass there, which copies or skips it. */
+  private void finishAuditRead(
+      ChainWalk walk, GapAudit audit, Position position, @Nullable ChangeBlock block) {
+    audit.reading = false;
+    if (!audit.equals(walk.audit) || !walk.checked || walk.gap == null || walk.reading) {
+      return;
+    }
+    if (isChainEnd(position)) {
+      walk.audit = null;
+      if (audit.skippedGap == null) {
+        walk.skippedGap = null;
+        moveTo(walk, position);
+      }
+    } else if (block != null) {
+      audit.position = ChainWalk.getLinkTarget(block, /* level= */ 0);
+    } else if (walk.gapsBySequence.containsValue(position)) {
+      audit.skippedGap = audit.skippedGap == null ? position : audit.skippedGap;
+      audit.segmentStart = walk.findTargetBefore(position);
+      audit.position = audit.segmentStart;
+    } else {
+      walk.segmentStart =
+          audit.segmentStart == null ? walk.startPass(audit.head) : audit.segmentStart;
+      walk.skippedGap = audit.skippedGap;
+      walk.audit = null;
+      walk.checked = false;
+      walk.readCount = 0;
+      moveTo(walk, position);
+    }
+  }
+
+  private boolean isChainEnd(Position position) {
+    return position.sequence() == 0 || position.timeMs() <= store.getExpiryTimeMs();
+  }
+
   private void finishRead(ChainWalk walk) {
     walk.reading = false;
     openReadCount--;
@@ -260,7 +346,6 @@ final class ChangeBackfill {
               context.getNowMs());
       walk.checked &= walk.gap != null && walk.gapsBySequence.containsValue(position);
       walk.gap = walk.checked ? position : walk.gap;
-      walk.clearPausedWork();
     }
     walk.search.startRound(lacksBlock);
   }
@@ -299,6 +384,7 @@ final class ChangeBackfill {
   private void endRound(ChainWalk walk, BlockSearch search) {
     long nowMs = context.getNowMs();
     search.endRound();
+    boolean isDenied = search.isLackedByAllHosts(context.clusterState.getRoster());
     if (!walk.checked
         && walk.position instanceof Position gap
         && search.isUnavailable(context.clusterState, nowMs)) {
@@ -308,13 +394,15 @@ final class ChangeBackfill {
           walk.object);
       walk.search = null;
       skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
-    } else if (search.isLackedByAllHosts(context.clusterState.getRoster())) {
+    } else if (isDenied
+        || (walk.checked
+            && walk.gapsBySequence.size() > 1
+            && nowMs - search.startTimeMs >= MAX_GAP_TURN_MS)) {
+      walk.hasUndecidedGap |= !isDenied;
       if (!walk.tryMoveToOlderGap(search.path.getSequence())) {
-        endPass(walk);
+        walk.nextReadMs = nowMs + (walk.hasUndecidedGap ? 0 : PASS_INTERVAL_MS);
+        walk.moveToNewestGap();
       }
-    } else if (walk.checked && nowMs - search.startTimeMs >= PASS_INTERVAL_MS) {
-      // An audit of the later blocks can take a day, so it runs between the search's rounds.
-      walk.pauseSearch(nowMs + GAP_RETRY_DELAY_MS);
     } else {
       walk.nextReadMs = nowMs + (walk.checked ? GAP_RETRY_DELAY_MS : RETRY_DELAY_MS);
     }
@@ -340,9 +428,7 @@ final class ChangeBackfill {
           } else if (gap.equals(walk.position)) {
             walk.gapsBySequence.put(gap.sequence(), gap);
             walk.skippedGap = walk.skippedGap == null ? gap : walk.skippedGap;
-            Map.Entry<Long, Position> target = walk.linkTargets.lowerEntry(gap.sequence());
-            walk.segmentStart =
-                target == null ? new Position(0, gap.digest(), 0) : target.getValue();
+            walk.segmentStart = walk.findTargetBefore(gap);
             moveTo(walk, walk.segmentStart);
           }
         });
@@ -359,7 +445,7 @@ final class ChangeBackfill {
     walk.position = position;
     walk.search = null;
     walk.nextReadMs = Long.MIN_VALUE;
-    if (position.sequence() == 0 || position.timeMs() <= store.getExpiryTimeMs()) {
+    if (isChainEnd(position)) {
       walk.gapsBySequence.headMap(position.sequence(), /* inclusive= */ true).clear();
       walk.checked = true;
       walk.gap = walk.skippedGap;
@@ -375,7 +461,6 @@ final class ChangeBackfill {
   }
 
   private void endPass(ChainWalk walk) {
-    walk.clearPausedWork();
     walk.skippedGap = null;
     walk.position = null;
     walk.search = null;
