@@ -10,7 +10,7 @@
 
 **Cost.** A damaged block now disables its caller until the file is repaired, like any other unusable file.
 
-**Joined tokens.** Two tokens without a newline between them look like one valid token. A running gateway now reports a token that continues one that it had loaded, until the file is repaired (`CertificateFilesTest.aTokenThatIsAppendedWithoutANewlineIsReportedUntilItIsRepaired`). Splitting it was rejected, because the next start would join it again. Refusing 128 hex digits was rejected, because 0.4.0 allowed them.
+**Joined tokens.** Two tokens without a newline between them look like one valid token. A running gateway now reports a token that continues one that it had loaded, until the file is repaired (`CertificateFilesTest.aTokenThatIsAppendedWithoutANewlineIsReportedUntilItIsRepaired`). Splitting it was rejected, because the next start would join it again. Refusing 128 hex digits was rejected, because 0.4.0 allowed them. For a new gateway, two joined tokens of 64 digits equal the output of `openssl rand -hex 64`, so no check of the file can report the one and accept the other.
 
 A model found that this check disabled a caller who rotated `TOKEN` to `TOKEN-v2`. It now skips a token that the previous read listed, or whose remainder is too short for a token (`aTokenIsRotatedToOneThatStartsWithIt`).
 

@@ -29,5 +29,9 @@ The last newline of a write is sent only when the pipe is empty. A sequential re
 
 **Cost.** With a pipe, a crash repeats the whole run instead of 5 s, or with `--unbuffered-reader` up to 1 MiB or 10 minutes, and an exit takes 250 ms longer. A caller that waits for the exit before it reads the pipe now waits for ever, as it did with over 64 KiB.
 
-**Review,** by another model, from reading. **Accepted that no writer can see the reader's failure.** The loss is still avoidable, by the second option above. A milder form is left to try: with a pipe, write the new cursor
+**Review,** by another model, from reading. **Accepted that no writer can see the reader's failure.** The loss is still avoidable, by the second option above. A milder form: with a pipe, write the new cursor
 to a second file, and let the caller's rename commit it, as in the manual's recipe. A program of 0.4.0 that never renames would then repeat lines in every run, and lose none. So what remains is a choice for compatibility.
+
+**That form was tried, and not kept.** With a pipe and without `--unbuffered-reader`, a prototype wrote `FILE.pending`. `theLinesOfAReaderThatFailsAfterTheCommandAreRepeated` passed. But three runs of `changefeed --cursor F | wc -l` printed 3, 3 and 3 lines, where 0.4.0 prints 3, 0 and 0, and `sigtermRepeatsNoLineForASlowReader` got 3,116 lines for 3,000. The manual's recipe failed too, which another name in it would repair. So every consumer of 0.4.0 that captures the output would silently process its changes again in each run, and fail once the hosts have deleted its start.
+
+No default avoids both. In such a consumer's successful run and in its failed one, the command sees the same inputs, and leaves the same files. The next run must repeat the lines after the second and not after the first, so the caller has to say which it was, as the recipe does.
