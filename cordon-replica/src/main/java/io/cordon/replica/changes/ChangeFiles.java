@@ -140,7 +140,8 @@ final class ChangeFiles {
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       for (ChangeFile file : List.copyOf(files)) {
         long ageMs = file.isLoaded() ? logTimeMs - file.getNewestTimeMs() : uptimeMs;
-        if (ageMs > disk.getRetentionMs()) {
+        // A host that starts during a stall has no log time, so its files have a negative age.
+        if (ageMs > disk.getRetentionMs() || disk.getRetentionMs() == 0) {
           deleteFile(store, file);
         }
       }

@@ -163,6 +163,19 @@ class ChangeStoreTest {
   }
 
   @Test
+  void aRetentionOfZeroDeletesAllFilesWithoutLogTime() {
+    writeBlocks(chain, 0, 100);
+    assertThat(disk.files.countBytes()).isPositive();
+    disk.retentionMs = 0;
+    logTimeMs = 0;
+    restartStore();
+
+    cluster.runForMs(11_000);
+
+    assertThat(disk.files.countBytes()).isZero();
+  }
+
+  @Test
   void aFileThatStaysUnreadableExpiresOneRetentionAfterTheStart() {
     disk.retentionMs = 25_000;
     writeBlocks(chain, 0, 100);
