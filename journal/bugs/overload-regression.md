@@ -77,7 +77,7 @@ simulator. Without the fix, its median to a failure is 5,011 ms. `ConnectionBack
 
 **Cost.** Up to 12 bytes for a request, and a table lookup. Clients of 0.4.0 send no clock, so their backlog is not detected.
 
-## The fix slows the recovery from `starvation`
+## The fix slowed the recovery from `starvation` (fixed)
 
 At 061ed997, `overload-half-burst` passed its one run, and `overload` three of five. But `starvation` now often fails. Hosts go on refusing requests as `OVERLOADED` for up to 8 s after they have their cores back, where 3 s are allowed. These runs are on eight-core machines of different speeds.
 
@@ -91,4 +91,22 @@ At 061ed997, `overload-half-burst` passed its one run, and `overload` three of f
 | Those, and the client remembers a backlog for at most 2 s | 4 of 9 |
 | Those, and a backlog alone starts no shedding | 3 of 10 |
 
-So the refusals of backlogs cause it, probably through the shedding that they start, which then renews itself. The last two rows are failed attempts. The fix was kept, because the old bug made requests time out for as long as an overload lasted. Left to try: both attempts together, and ending the shedding when receipts become fast again.
+So the refusals of backlogs cause it, probably through the shedding that they start, which then renews itself. The last two rows are failed attempts. The fix was kept, because the old bug made requests time out for as long as an overload lasted.
+
+A model then read the failed requests of each run, which the earlier attempts had not done. Most had ended in the client within milliseconds, while hosts answered the others in 0.5 s. The shedding outlasted the overload in three ways:
+
+- A backlog was remembered for up to 5 s, and each request in that time prolonged the shedding by 2 s.
+- A hot object's window grew by only 1.5 times in each round trip, from 64 requests, although its load was about 100 a second.
+- A shedding client marked every request as `ADMISSION_DURING_OVERLOAD`. A host refused such a request after 150 ms, which prolonged the shedding, and so the mark.
+
+These runs are on twelve machines of eight cores, all at once. Each row includes those above it, except the third.
+
+| build | `starvation`, failed runs | `overload`, failed runs |
+|---|---|---|
+| 9c60f6a0 | 8 of 23 | 7 of 12 |
+| A receipt for a later request ends a backlog, and its shedding ends 250 ms after it | 3 of 12 | |
+| That, and a backlog's refusal is not remembered for its object; not kept | 3 of 12 | |
+| 100 requests a second need no credit | 7 of 36, none of them ended in the client | 6 of 12 |
+| The mark needs a request that ended in the client within the last second | 0 of 36 | 4 of 12 |
+
+The last rule was not tried alone. `OverloadRecoveryTest` has a case for each of the four rules, and all four fail at 9c60f6a0. **Cost:** during an overload, hosts refuse up to 100 more requests a second from each client.

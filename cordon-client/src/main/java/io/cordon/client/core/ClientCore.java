@@ -58,7 +58,7 @@ public final class ClientCore {
   private final HostHealth health = new HostHealth();
   private final HedgePolicy hedging;
   private final ProposerSelector proposers;
-  private final Pushback pushback = new Pushback();
+  private final Pushback pushback;
   private final RetryPolicy retries;
   private final StateTracker tracker;
   private final ReceiptChecker checker;
@@ -90,6 +90,7 @@ public final class ClientCore {
     this.options = options;
     this.environment = environment;
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
+    pushback = new Pushback(environment.getMonotonicTimeMs());
     proposers = new ProposerSelector(cluster.getObjectCount(), health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
     retries =

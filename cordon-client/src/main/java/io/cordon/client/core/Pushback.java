@@ -2,6 +2,7 @@ package io.cordon.client.core;
 
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.RecentSources;
+import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RefusalReason;
@@ -22,6 +23,9 @@ final class Pushback {
   private static final long MAX_BACKLOG_MS = 3_000;
   private static final int MAX_KEYS = 1 << 14;
 
+  /** Hosts refuse this many requests cheaply, and may have room for them again. */
+  private static final int SPARE_CREDITS_PER_SECOND = 100;
+
   /** {@code index} is that of the client for a rate limit, and otherwise of the object. */
   private record Key(RefusalReason reason, int index) {
     Key(RefusalReason reason, Request request) {
@@ -35,11 +39,18 @@ final class Pushback {
 
   private record Windows(RecentSources clients, SendWindow ordinary, SendWindow dominant) {}
 
+  private record Backlog(long reportTimeMs, long endTimeMs) {}
+
   private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
 
   private final Map<Integer, Windows> windowsByObject = new HashMap<>();
-  private final Map<Integer, Long> backlogEndTimesMs = new HashMap<>();
+  private final Map<Integer, Backlog> backlogsByHost = new HashMap<>();
+  private final TokenBucket spareCredits;
   private long lastBacklogEndMs = Long.MIN_VALUE;
+
+  Pushback(long nowMs) {
+    spareCredits = new TokenBucket(SPARE_CREDITS_PER_SECOND, SPARE_CREDITS_PER_SECOND, nowMs);
+  }
 
   /**
    * Records a new request. As at the proposers, dominant clients do not share the others' limit.
@@ -48,7 +59,11 @@ final class Pushback {
     Windows windows =
         windowsByObject.computeIfAbsent(
             request.getObject(),
-            _ -> new Windows(new RecentSources(), new SendWindow(), new SendWindow()));
+            _ ->
+                new Windows(
+                    new RecentSources(),
+                    new SendWindow(spareCredits),
+                    new SendWindow(spareCredits)));
     return windows.clients().recordRequest(request.getClient())
         ? windows.dominant()
         : windows.ordinary();
@@ -67,12 +82,24 @@ final class Pushback {
   /** A backlog of unread calls delays every object's requests, and also the next refusal. */
   void recordBacklog(int host, long backlogMs, long nowMs) {
     long endMs = nowMs + MEMORY_MS + Math.min(backlogMs, MAX_BACKLOG_MS);
-    backlogEndTimesMs.put(host, endMs);
+    backlogsByHost.put(host, new Backlog(nowMs, endMs));
     lastBacklogEndMs = Math.max(lastBacklogEndMs, endMs);
   }
 
+  /**
+   * A host with a backlog refuses every second call at once. So the backlog has ended if a call
+   * that was sent after the host's last such refusal gets its receipt before another.
+   */
+  void recordReceipt(int host, long sendTimeMs) {
+    if (backlogsByHost.get(host) instanceof Backlog backlog && sendTimeMs > backlog.reportTimeMs) {
+      backlogsByHost.remove(host);
+    }
+  }
+
   boolean hasBacklog(int host, long nowMs) {
-    return nowMs < lastBacklogEndMs && nowMs < backlogEndTimesMs.getOrDefault(host, nowMs);
+    return nowMs < lastBacklogEndMs
+        && backlogsByHost.get(host) instanceof Backlog backlog
+        && nowMs < backlog.endTimeMs;
   }
 
   boolean isShedding(int object, long nowMs) {

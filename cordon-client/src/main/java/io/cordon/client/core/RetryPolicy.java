@@ -79,7 +79,7 @@ final class RetryPolicy {
             .count();
     if (backlogCount > view.getMembersCount() - Views.getQuorum(view)
         && fallback.selectConfirmingLearner(pending, view, isRefusing, nowMs).isEmpty()) {
-      pending.window.recordShedRequest(nowMs);
+      pending.window.recordBacklog(nowMs);
     }
     // A member that refuses is not down.
     OptionalInt host =
@@ -136,7 +136,7 @@ final class RetryPolicy {
   }
 
   private static Admission getQueueingAdmission(PendingRequest pending, long nowMs) {
-    return pending.window.isShedding(nowMs)
+    return pending.window.isThrottling(nowMs)
         ? Admission.ADMISSION_DURING_OVERLOAD
         : Admission.ADMISSION_DEFAULT;
   }
@@ -200,6 +200,7 @@ final class RetryPolicy {
     if (attempt.admission == Admission.ADMISSION_IF_IDLE && !slow) {
       pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
     }
+    pushback.recordReceipt(attempt.host, attempt.firstSendMs);
     hedging.recordLatency(attempt.host, latencyMs, nowMs);
     hedging.recordReceipt(receipt.getPath().getLeafCount(), nowMs);
     for (Attempt overtaken : pending.attempts.subList(0, pending.attempts.indexOf(attempt))) {

@@ -1,5 +1,7 @@
 package io.cordon.client.core;
 
+import io.cordon.protocol.TokenBucket;
+
 /**
  * This client's credits for the requests of one priority to one object. While the object sheds
  * them, only receipts earn credits. The other requests end in the client, so that the hosts spend
@@ -7,17 +9,29 @@ package io.cordon.client.core;
  */
 final class SendWindow {
   private static final long SHEDDING_MS = 2_000;
+
+  /** Each request that is sent renews this, for as long as the backlogs are remembered. */
+  private static final long BACKLOG_SHEDDING_MS = 250;
+
+  private static final long THROTTLING_MS = 1_000;
   private static final int MIN_PENDING_REQUESTS = 64;
   private static final double CREDITS_PER_RECEIPT = 1.5;
 
   /** Receipts arrive in batches, but the short queue of a proposer needs a steady supply. */
   private static final double PACING_PERIOD_MS = 500;
 
+  private final TokenBucket spareCredits;
   private int pendingCount;
   private double earnedCredits;
   private long releasedAtMs = Long.MIN_VALUE / 2;
   private double credits;
-  private long lastShedMs = Long.MIN_VALUE / 2;
+  private long lastThrottleMs = Long.MIN_VALUE / 2;
+  private long sheddingEndMs = Long.MIN_VALUE;
+
+  /** All windows of a client share {@code spareCredits}, which need no receipt. */
+  SendWindow(TokenBucket spareCredits) {
+    this.spareCredits = spareCredits;
+  }
 
   boolean tryAcquireCredit(long nowMs) {
     double releasedCredits =
@@ -25,7 +39,11 @@ final class SendWindow {
     releasedAtMs = nowMs;
     earnedCredits -= releasedCredits;
     credits += releasedCredits;
-    if (isShedding(nowMs) && credits < 1 && pendingCount >= MIN_PENDING_REQUESTS) {
+    if (isShedding(nowMs)
+        && credits < 1
+        && pendingCount >= MIN_PENDING_REQUESTS
+        && !spareCredits.tryAcquire(1, nowMs)) {
+      lastThrottleMs = nowMs;
       return false;
     }
     credits = Math.max(0, credits - 1);
@@ -39,11 +57,24 @@ final class SendWindow {
   }
 
   void recordShedRequest(long nowMs) {
-    lastShedMs = nowMs;
-    credits = Math.min(credits, pendingCount);
+    extendShedding(nowMs + SHEDDING_MS);
+  }
+
+  void recordBacklog(long nowMs) {
+    extendShedding(nowMs + BACKLOG_SHEDDING_MS);
   }
 
   boolean isShedding(long nowMs) {
-    return nowMs - lastShedMs <= SHEDDING_MS;
+    return nowMs <= sheddingEndMs;
+  }
+
+  /** Returns whether the hosts see less than the load, because requests end in the client. */
+  boolean isThrottling(long nowMs) {
+    return isShedding(nowMs) && nowMs - lastThrottleMs <= THROTTLING_MS;
+  }
+
+  private void extendShedding(long endMs) {
+    sheddingEndMs = Math.max(sheddingEndMs, endMs);
+    credits = Math.min(credits, pendingCount);
   }
 }
