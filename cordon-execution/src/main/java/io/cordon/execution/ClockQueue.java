@@ -14,6 +14,7 @@ final class ClockQueue {
   final long capacityBytes;
   private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
   private long usedBytes;
+  private long maxUsedBytes;
 
   /** The nodes in {@link #queue} that are already unloaded. */
   private int unloadedCount;
@@ -21,6 +22,12 @@ final class ClockQueue {
   ClockQueue(int id, long capacityBytes) {
     this.id = (byte) id;
     this.capacityBytes = capacityBytes;
+    maxUsedBytes = capacityBytes;
+  }
+
+  /** The limit applies from the next added node, and never exceeds the capacity. */
+  void limitUsedBytes(long limitBytes) {
+    maxUsedBytes = Math.min(capacityBytes, limitBytes);
   }
 
   long getUsedBytes() {
@@ -59,7 +66,7 @@ final class ClockQueue {
   }
 
   private void evictNodes() {
-    while (usedBytes > capacityBytes && queue.pollFirst() instanceof TrieNode node) {
+    while (usedBytes > maxUsedBytes && queue.pollFirst() instanceof TrieNode node) {
       if (node.cachedBytes == 0) {
         node.queueId = 0;
         unloadedCount--;

@@ -19,6 +19,11 @@ public final class NodeCache {
 
   private static final double HEAP_BYTES_PER_STATE_BYTE = 1.2;
 
+  /** Leaves room for all states to be hot. */
+  private static final double MAX_RETAINED_BYTES_PER_STATE_BYTE = 1.4;
+
+  private static final long MIN_RETAINED_LIMIT_BYTES = 8 << 20;
+
   private final ClockQueue retainedRecords;
   private final ClockQueue recentRecords;
   private long writtenCount;
@@ -31,6 +36,16 @@ public final class NodeCache {
 
   public synchronized long getUsedBytes() {
     return retainedRecords.getUsedBytes() + recentRecords.getUsedBytes();
+  }
+
+  /**
+   * Limits the cache to what states of {@code stateBytes} in total need. Only eviction removes the
+   * nodes of deleted copies and of old versions, so they would otherwise fill the capacity.
+   */
+  public synchronized void setStateBytes(long stateBytes) {
+    retainedRecords.limitUsedBytes(
+        Math.max(
+            MIN_RETAINED_LIMIT_BYTES, (long) (stateBytes * MAX_RETAINED_BYTES_PER_STATE_BYTE)));
   }
 
   /** Gives {@code node} the content of {@code loadedCopy}, unless another thread has loaded it. */

@@ -149,6 +149,27 @@ class StoredStatesTest {
   }
 
   @Test
+  void theNodesOfDeletedCopiesDoNotFillALargeCache() throws IOException {
+    NodeCache cache = new NodeCache(1 << 30);
+    ObjectState initial = buildState(30_000, 200, Entry.NEVER_EXPIRES);
+    cache.setStateBytes(initial.getByteCount());
+    for (int copyIndex = 0; copyIndex < 4; copyIndex++) {
+      MemoryPageStore store = new MemoryPageStore();
+      StoredStates states = new StoredStates(store, cache);
+      ObjectState state = states.writeState(initial);
+      for (int step = 0; step < 10; step++) {
+        state = states.writeState(writeValue(state, step, 1));
+      }
+      for (int pass = 0; pass < 3; pass++) {
+        store.readCount = 0;
+        readAllKeys(state);
+      }
+      assertThat(store.readCount).isZero();
+    }
+    assertThat(cache.getUsedBytes()).isLessThan(2 * initial.getByteCount());
+  }
+
+  @Test
   void aLargeCacheKeepsTheUpperGroupsAndFewPages() throws IOException {
     MemoryPageStore store = new MemoryPageStore();
     NodeCache cache = new NodeCache(1 << 30);

@@ -7,12 +7,21 @@ import org.jspecify.annotations.Nullable;
  * The recently used groups of a host's stores, which lead from a root to a record's address. They
  * are packed into a ring of large arrays, which the collector neither copies nor scans. A hit in
  * the ring's oldest quarter appends the group again. It is thread-safe.
+ *
+ * <p>Every write replaces groups, so small states would fill the capacity with obsolete ones. The
+ * ring therefore reuses its oldest array once it is large enough for the states.
  */
 public final class GroupCache {
   /** Fills one of G1's regions. */
   private static final int MAX_SLAB_BYTES = (2 << 20) - 64;
 
   private static final int MIN_SLAB_BYTES = 4 << 10;
+
+  /** Reusing a slab evicts all its groups, so a smaller ring would evict busy ones too. */
+  private static final int MIN_SLAB_COUNT = 4;
+
+  /** The ring holds a few times the states' current groups. */
+  private static final int STATE_BYTES_PER_RING_BYTE = 2;
 
   /** The mean group has about 200 bytes, so the index is at most two thirds full. */
   private static final int RING_BYTES_PER_SLOT = 128;
@@ -33,6 +42,11 @@ public final class GroupCache {
   /** Counts all appended bytes. A group is intact while it is within {@link #ringBytes} of this. */
   private long endPosition;
 
+  /** The slabs of earlier positions have been reused. */
+  private long startPosition;
+
+  private long allocatedBytes;
+  private long maxAllocatedBytes = Long.MAX_VALUE;
   private int storeCount;
 
   public GroupCache(long capacityBytes) {
@@ -41,6 +55,16 @@ public final class GroupCache {
     slabs = new byte[Math.clamp(slotCount * RING_BYTES_PER_SLOT / slabBytes, 1, 1 << 14)][];
     ringBytes = (long) slabs.length * slabBytes;
     bucketCount = (int) (ringBytes / RING_BYTES_PER_SLOT / BUCKET_SLOTS);
+  }
+
+  /** Limits the ring's further growth to what states of {@code stateBytes} in total need. */
+  synchronized void setStateBytes(long stateBytes) {
+    maxAllocatedBytes =
+        Math.max((long) MIN_SLAB_COUNT * slabBytes, stateBytes / STATE_BYTES_PER_RING_BYTE);
+  }
+
+  synchronized long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   /** Returns the number that distinguishes a store's addresses from those of the others. */
@@ -55,13 +79,14 @@ public final class GroupCache {
     int slot = findSlot(storeNumber, address);
     long position = index[slot + 2];
     if (!hasKey(slot, storeNumber, address)
+        || position < startPosition
         || endPosition - position > ringBytes
         || !(slabs[getSlabIndex(position)] instanceof byte[] slab)) {
       return null;
     }
     int offset = (int) (position % slabBytes);
     byte[] bytes = Arrays.copyOfRange(slab, offset, offset + address.length());
-    if (endPosition - position > ringBytes - ringBytes / 4) {
+    if (endPosition - position > countRetainedBytes() * 3 / 4) {
       index[slot + 2] = appendBytes(bytes);
     }
     return new StoredGroup(bytes);
@@ -84,11 +109,30 @@ public final class GroupCache {
     int freeBytes = slabBytes - (int) (endPosition % slabBytes);
     long position = endPosition + (bytes.length > freeBytes ? freeBytes : 0);
     int slabIndex = getSlabIndex(position);
-    byte[] slab = slabs[slabIndex] instanceof byte[] existing ? existing : new byte[slabBytes];
+    byte[] slab = slabs[slabIndex] instanceof byte[] existing ? existing : acquireSlab();
     slabs[slabIndex] = slab;
     endPosition = position + bytes.length;
     System.arraycopy(bytes, 0, slab, (int) (position % slabBytes), bytes.length);
     return position;
+  }
+
+  private byte[] acquireSlab() {
+    int oldestIndex = getSlabIndex(startPosition);
+    if (allocatedBytes >= maxAllocatedBytes && slabs[oldestIndex] instanceof byte[] oldestSlab) {
+      startPosition += slabBytes;
+      slabs[oldestIndex] = null;
+      return oldestSlab;
+    }
+    byte[] slab = new byte[slabBytes];
+    allocatedBytes += slabBytes;
+    return slab;
+  }
+
+  /** Returns how many bytes can be appended before a new group is evicted. */
+  private long countRetainedBytes() {
+    return allocatedBytes == ringBytes || maxAllocatedBytes >= ringBytes
+        ? ringBytes
+        : Math.max(allocatedBytes, maxAllocatedBytes) - slabBytes;
   }
 
   private int getSlabIndex(long position) {

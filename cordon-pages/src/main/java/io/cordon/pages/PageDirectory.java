@@ -55,8 +55,9 @@ public final class PageDirectory implements Closeable {
     return budget;
   }
 
-  /** Reads the free space, and adapts the reserve to the stores. */
+  /** Reads the free space, and adapts the reserve and the cache to the stores. */
   public void updateBudget() {
+    cache.setStateBytes(getStateBytes());
     budget.setLargestStateBytes(
         storesById.values().stream().mapToLong(FilePageStore::getStateBytes).max().orElse(0));
     budget.takeSample();
@@ -98,6 +99,11 @@ public final class PageDirectory implements Closeable {
       }
     }
     disk.deleteDirectory(id);
+  }
+
+  /** Returns the size of the open stores' states. */
+  public long getStateBytes() {
+    return storesById.values().stream().mapToLong(FilePageStore::getStateBytes).sum();
   }
 
   /** Returns the size of the open stores' segment files. */

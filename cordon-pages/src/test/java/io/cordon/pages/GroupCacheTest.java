@@ -1,7 +1,9 @@
 package io.cordon.pages;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,30 @@ class GroupCacheTest {
       assertThat(hitCount).isBetween(5_000, 18_000);
       // The small ring turns 270 times. Only a full bucket evicts a busy group.
       assertThat(busyMissCount).isLessThan(10);
+    }
+  }
+
+  /** The ring has 12 slabs, so reused ones pass its end before and after each growth. */
+  @Test
+  void theRingGrowsOnlyWithTheStatesAndReturnsNoGroupOfAReusedSlab() {
+    GroupCache cache = new GroupCache(30 << 20);
+    Random random = new Random(1);
+    int key = 0;
+    for (int stateMib : new int[] {1, 32, 1_000}) {
+      cache.setStateBytes((long) stateMib << 20);
+      int hitCount = 0;
+      for (int endKey = key + 60_000; key < endKey; key++) {
+        cache.addGroup(key % 3, createAddress(key), new StoredGroup(createBytes(key)));
+        int oldKey = Math.max(0, key - random.nextInt(50_000));
+        if (cache.findGroup(oldKey % 3, createAddress(oldKey)) instanceof StoredGroup group) {
+          assertThat(Arrays.mismatch(group.nodeRecord.getBytes(), createBytes(oldKey)))
+              .isNegative();
+          hitCount++;
+        }
+      }
+      assertThat(hitCount).isGreaterThan(10_000);
+      assertThat(cache.getAllocatedBytes() >> 20)
+          .isCloseTo(Math.clamp(stateMib / 2, 8, 24), within(2L));
     }
   }
 

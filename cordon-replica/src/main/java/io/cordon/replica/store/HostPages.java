@@ -213,6 +213,7 @@ final class HostPages {
         () -> {
           if (checksFiles) {
             directory.checkNextStores(CHECKED_STORES_PER_INTERVAL);
+            nodeCache.setStateBytes(directory.getStateBytes());
           }
           return directory.runCompactionStep(isUrgent);
         },
