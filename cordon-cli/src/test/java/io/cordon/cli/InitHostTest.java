@@ -2,7 +2,6 @@ package io.cordon.cli;
 
 import static io.cordon.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cordon.client.VerifiedState;
@@ -19,6 +18,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +29,7 @@ class InitHostTest {
 
   @Test
   void onlyTheFirstDirectoryOfANewKeyIsAFirstStart() throws IOException {
+    assumeCopiesUpdateAccessTime();
     Path genesis = initializeCluster();
 
     assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
@@ -76,14 +77,13 @@ class InitHostTest {
   @ValueSource(booleans = {false, true})
   void aKeyThatWasCopiedIntoItsDirectoryIsNoFirstStart(boolean followsFailedCall)
       throws IOException {
+    assumeCopiesUpdateAccessTime();
     Path genesis = initializeCluster();
     Path key = directory.resolve("host.key");
-    Object accessTime = Files.getAttribute(key, "lastAccessTime");
     if (followsFailedCall) {
       runWithMissingGenesis();
     }
     Files.write(directory.resolve("cluster/hosts/h/host.key"), Files.readAllBytes(key));
-    assumeFalse(accessTime.equals(Files.getAttribute(key, "lastAccessTime")), "mounted noatime");
 
     String command = "init-host --genesis %s --key %s --output %s/rebuilt";
     assertThat(runCommand(command, genesis, key, directory).assertExitCode(2).error())
@@ -114,6 +114,7 @@ class InitHostTest {
       reason = "A read with O_NOATIME changes no attribute of the key file",
       messagePattern = "(?s).*marker of a first start.*")
   void aKeyThatWasCopiedWithTheNoatimeFlagIsNoFirstStart() throws Exception {
+    assumeCopiesUpdateAccessTime();
     Path genesis = initializeCluster();
     Path key = directory.resolve("host.key");
     Path copy = directory.resolve("cluster/hosts/h/host.key");
@@ -128,10 +129,21 @@ class InitHostTest {
 
   @Test
   void aFailedCallKeepsTheFirstStart() throws IOException {
+    assumeCopiesUpdateAccessTime();
     Path genesis = initializeCluster();
     runWithMissingGenesis();
 
     assertThat(initializeHost(genesis, "new", "").resolve("data/first-start")).exists();
+  }
+
+  /** On other file systems, every first start needs {@code --first-start}. */
+  private void assumeCopiesUpdateAccessTime() throws IOException {
+    Path source = Files.writeString(directory.resolve("source"), "content");
+    Files.setAttribute(source, "lastAccessTime", FileTime.fromMillis(0));
+    Files.copy(source, directory.resolve("copy"));
+    assumeTrue(
+        ((FileTime) Files.getAttribute(source, "lastAccessTime")).toMillis() > 0,
+        "a copy does not update the access time");
   }
 
   private void runWithMissingGenesis() {

@@ -243,7 +243,7 @@ class OfflineCommandsTest {
         .assertExitCode(0);
     assertThat(directory.resolve("cluster/hosts/h/host.key")).doesNotExist();
     runCommand(
-            "init-host --genesis %s/cluster/genesis.json --key %s/own.key --output %s/h",
+            "init-host --genesis %s/cluster/genesis.json --key %s/own.key --output %s/h --first-start",
             directory, directory, directory)
         .assertExitCode(0);
     assertThat(HostDirectory.readDirectory(directory.resolve("h")).getConfig().hostName())

@@ -90,7 +90,7 @@ final class OperatedCluster implements AutoCloseable {
 
   void initializeHost(String keyName, String directoryName) {
     runCommand(
-            "init-host --genesis %s --key %s --output %s",
+            "init-host --genesis %s --key %s --output %s --first-start",
             genesis, root.resolve(keyName + ".key"), getHostDirectory(directoryName))
         .assertExitCode(0);
   }
