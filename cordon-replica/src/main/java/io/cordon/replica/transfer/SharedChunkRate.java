@@ -15,8 +15,21 @@ final class SharedChunkRate {
   /** Turns do not wait for the rate, so they are spaced to use at most half of it. */
   private static final int TURN_SPACING = 2;
 
+  /**
+   * {@code costMs} is that of the largest chunk that the domain has requested since the refusal.
+   */
+  private record Turn(long refusalMs, int position, long costMs) {
+    long getTimeMs() {
+      return refusalMs + TURN_SPACING * costMs * position;
+    }
+
+    Turn raiseCost(Turn later) {
+      return new Turn(refusalMs, position, Math.max(costMs, later.costMs));
+    }
+  }
+
   private final long burstMs;
-  private final Map<Integer, Long> turnTimesMsByDomain = new HashMap<>();
+  private final Map<Integer, Turn> turnsByDomain = new HashMap<>();
   private long nextChunkMs = Long.MIN_VALUE;
 
   SharedChunkRate(long burstMs) {
@@ -28,13 +41,13 @@ final class SharedChunkRate {
     if (nowMs >= nextChunkMs) {
       return true;
     }
-    turnTimesMsByDomain.values().removeIf(turnMs -> turnMs < nowMs - TURN_LIFETIME_MS);
-    long nextTurnMs = nowMs + TURN_SPACING * Math.max(1, costMs) * (turnTimesMsByDomain.size() + 1);
-    return nowMs >= turnTimesMsByDomain.computeIfAbsent(domain, _ -> nextTurnMs);
+    turnsByDomain.values().removeIf(turn -> turn.getTimeMs() < nowMs - TURN_LIFETIME_MS);
+    Turn nextTurn = new Turn(nowMs, turnsByDomain.size() + 1, Math.max(1, costMs));
+    return nowMs >= turnsByDomain.merge(domain, nextTurn, Turn::raiseCost).getTimeMs();
   }
 
   void chargeChunk(int domain, long costMs, long nowMs) {
-    turnTimesMsByDomain.remove(domain);
+    turnsByDomain.remove(domain);
     nextChunkMs = Math.max(nextChunkMs, nowMs - burstMs) + costMs;
   }
 }
