@@ -11,6 +11,7 @@ a full budget already makes room by closing the connection with the oldest reply
 **Rejected: a limit for each address.** Many addresses evade it, and closing the largest holder would let five addresses end every backup download. The buffers of a client that reads are always among the newest.
 
 **Cost.** One entry of a linked set for each read and write of a client. Over 200 clients that all stop reading at once lose connections. Each connection still has its TLS state and an incomplete message of up to 32 KiB.
-The kernel's own socket buffers are bounded only by `net.ipv4.tcp_mem`.
+The kernel's own socket buffers are bounded only by `net.ipv4.tcp_mem`: 600 connections kept 112 MiB of unread replies there, and none was closed.
+`ClientBuffersTest.unreadRepliesInTheKernelCountAgainstTheBudget` is the expected failure. `TCP_NOTSENT_LOWAT` is left to try; its effect on downloads needs a measurement.
 
 **Tests.** `ClientBuffersTest` and `ClientRepliesTest.aShortQueueIsNotExemptFromTheSharedBudget` fail without the fix. With it, the tester's script took a manager with a heap of 1,400 MiB from 218 to 523 MiB (1 run).

@@ -13,7 +13,7 @@
 
 **Rejected.** Dropping a reply by its call id before decoding: one message answers several calls, and hostile standbys are asked for states in turn anyway. A permanent charge from 4 KiB on would close correct callers with a chain of RSA certificates, once a few thousand are connected.
 
-**What remains.** A host that is asked for a backup or for evidence can answer with 32 MiB, which decode to an estimated 300 MB. A gateway makes neither call.
+**Bulk replies.** A host that is asked for a backup or for evidence could answer with 32 MiB, which decoded to an estimated 300 MB. That [was fixed later](dense-bulk-reply.md).
 
 **Tests.** `CordonClientTest.oneHostsReplyAboveTheLimitOfItsCallIsNotReceived`, `stateAboveTheCommonLimitIsAcceptedOnceMoreThanFDomainsSendIt`, `ReplyLimitsTest`, `MessageBoundsTest.unpackedNumbersCountAsObjects` and `CiphertextCounterTest`.
 

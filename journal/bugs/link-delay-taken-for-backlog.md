@@ -20,3 +20,6 @@ completes them", and none afterwards. The cause of those 200 was not traced.
 **Cost.** A real queue that grows by less than 25 ms a second is not detected. While a link's delay is still rising, or if
 jitter adds 250 ms to a step, a busy host can refuse calls until the delay has been constant for 2 s. Telling these
 apart needs the transport's knowledge of unread bytes, which was not tried.
+
+**In the simulator,** a step of 1.2 s at four fifths of the capacity fails 29 of 3,000 requests, all sent 1 to 3 s after the step. They time out, and the one that was read had that
+older refusal. At half of the capacity none fails. `OverloadLimitsTest.aStepInTheDelayOfAClientsLinkFailsNoRequest` is the expected failure.

@@ -14,4 +14,4 @@ Such a record has format version 5. The log's votes and checkpoints still need f
 Verifiers of 0.4.0 report version 5 as a newer format.
 
 **What remains.** Receipts that earlier releases issued lack the signatures. Growth, or adding a domain again after `remove_domain`, raises f by an amount that no earlier receipt can anticipate.
-`ReadmissionReceiptTest.aReceiptOfVersion4VerifiesAfterReadmissionsRaiseFByTwo` is the expected failure for the first case.
+`ReadmissionReceiptTest.aReceiptOfVersion4VerifiesAfterReadmissionsRaiseFByTwo` is the expected failure for the first case, and `aReceiptVerifiesAfterAddedDomainsRaiseFByTwo` for the second.

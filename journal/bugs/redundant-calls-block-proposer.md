@@ -33,8 +33,11 @@ their size beyond the proposer's share of the object's credit.
 ## Still open
 
 - **Small requests sent to all members** raised another client's latency from 5 to 16 rounds. The minimum charge defers
-  no client, because a correct client's hedges cause it too.
-- **A burst to all members beyond the reserve,** by reading. A proposer that sends a batch in every round has none.
+  no client, because a correct client's hedges cause it too. `smallRequestsSentToAllMembersDelayNoOtherClient` is the
+  expected failure.
+- **A burst to all members beyond the reserve.** A proposer that sends a batch in every round never refills it, so
+  a second client's burst raised a latency to 22 rounds. `aSecondClientsBurstToAllMembersDelaysNoOtherClientOfBusyProposers`
+  is the expected failure.
 - **Relayed requests.** A model found by reading that a hostile proposer can send a correct client's new requests to the
   other members, which then defer that client. After 15 relayed requests of 16 KB, the client's next 15 took up to
   702 ms instead of 83 ms; none failed. `relayedRequestsDelayNoLaterRequestOfTheirClient` is the expected failure.

@@ -19,3 +19,4 @@ and `DisputeTest.aWrongOrderIsProvenAgainIfAnEpochEndsItsAccusation` cover the r
 
 **Cost.** One field of `Corroboration` in protocol version 5, and f + 1 verifications on each host that accuses a domain of a wrong order. Such an accusation is lost if an attester is retired
 after the accusers have restarted or deleted the entries. Exclusion records are unchanged, and their verifiers do not apply the rule, so earlier records stay valid.
+`CancelledExclusionTest` has the expected failures for that loss, and for the same loss after a rise of f.

@@ -16,3 +16,5 @@ A required copy can take a host's last slot, or evict a learner of an object tha
 **Price.** With room in fewer than 2f + 2 domains, hostile or lost domains can stop settling, and disks then fill.
 
 **Tests.** In `RequiredHoldersTest`, the old code settled on the four members at three of four capacities, and left objects with five of six copies. `COPIES_BEFORE_SETTLING` now also applies to nearly full hosts.
+
+`afterTheLossOfOneFullHostEveryObjectSettles` is the expected failure for the price: with capacity for exactly f + 2 copies, one lost host stops six of 13 objects from settling.

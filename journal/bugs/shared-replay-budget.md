@@ -15,3 +15,4 @@ batch. So the object that has waited longest goes first. The voters' rule is unc
 
 **Cost.** Objects with a recent repeat share a burst of 8 such batches instead of 16. Objects that have had none for 128
 rounds are equal, so a flood of more than 32 objects of one host still competes with an idle one.
+With 48 flooded objects, a repeat is refused after 4 s. `fortyEightFloodedObjectsDelayNoRepeatToAnIdleOne` is the expected failure.

@@ -35,6 +35,8 @@ The fixes need protocol version 3.
 - A lagging domain keeps its spares and can get candidates, each of which can cost an attempt. One that then dies is silent after up to 6 s, not 4 s.
 - A host that sends nothing for 4 s is still silent. In the one such cold start that was traced, a single event, apparently a page of blocks, took over 5 s.
   At afea884e, seeds 7 and 21 of the first 24 still ended in a purgatory for silence; see below. The log cannot tell such a host from a dead one.
+- `SlowStartTest` has two expected failures. Standbys that are 1,600 times slower lose their members as silent, although they send every 2 s. A member whose tasks take 8 s each for the first 24 s after a power loss is displaced.
+  Slowdowns of 80 to 1,300 and tasks of 3 s caused neither. Real starts were not traced, so their cause may be another.
 - Slow members on several hosts have [their own entry](slow-domain-is-late.md).
 
 ## Pages are verified in slices

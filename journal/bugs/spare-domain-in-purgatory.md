@@ -8,3 +8,5 @@ The groups were not full 30 s after the conviction.
 **Fix.** From protocol version 4, any missing member without a candidate shortens the entries to 30 s. The price: in a cluster without other spare domains, a withholding domain returns that soon.
 
 **Test.** `SpareInPurgatoryTest.aSpareDomainThatWasLateReplacesAConvictedReplicaWithinThirtySeconds`, unchanged.
+
+**What remains.** If the entry has only just begun, the transfer starts after those 30 s. `aSpareDomainThatHasJustEnteredPurgatoryReplacesAConvictedReplicaWithinThirtySeconds` is the expected failure. A fix needs a new rule of the log.

@@ -7,6 +7,7 @@
 **Fix.** From protocol version 5, a bundled vote does not count for an incomplete learner, which casts none. The join that completes a copy removes its host's waiting votes. Removing them at the retirement would miss a vote that is committed just after it.
 
 **Not covered.** A vote that is committed after both joins of the next copy, which its host submits later. A validator drops bundled votes that have waited for 8 rounds.
+`StaleBundleVoteTest.aLateVoteDoesNotCountForTheNextLearnerOnItsHost` is the expected failure. It injects that order of commits, and a fix needs a new rule of the log.
 
 **Cost.** At a join, the host's other copies can lose waiting votes, and repeat them after 8 commits.
 

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A receipt with the fewest domains that a client accepts, from a time at which exclusions had
- * lowered f to 1.
+ * A receipt with the fewest domains that a client accepts, from a time at which exclusions or
+ * removals had lowered f to 1.
  */
 class ReadmissionReceiptTest {
   private static final int REMAINING_DOMAIN_COUNT = 6;
@@ -43,21 +43,40 @@ class ReadmissionReceiptTest {
       reason = "A receipt of an earlier release has too few signatures for the later f",
       messagePattern = "--allow-unendorsed")
   void aReceiptOfVersion4VerifiesAfterReadmissionsRaiseFByTwo() throws InvalidMessageException {
-    assertVerifiesAfterReadmissions(10, Endorsements::getRequiredDomainCount);
+    assertVerifiesAfterReadmissions(10, Endorsements::getRequiredDomainCount, /* removed= */ false);
+  }
+
+  @Test
+  void aReceiptVerifiesAfterAddedDomainsRaiseFByOne() throws InvalidMessageException {
+    assertVerifiesAfterReadmissions(7, Endorsements::getReceiptDomainCount, /* removed= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A receipt has no signatures for the domains that operators add later",
+      messagePattern = "--allow-unendorsed")
+  void aReceiptVerifiesAfterAddedDomainsRaiseFByTwo() throws InvalidMessageException {
+    assertVerifiesAfterReadmissions(10, Endorsements::getReceiptDomainCount, /* removed= */ true);
   }
 
   private static void assertVerifiesAfterReadmissions(int domainCount)
       throws InvalidMessageException {
-    assertVerifiesAfterReadmissions(domainCount, Endorsements::getReceiptDomainCount);
+    assertVerifiesAfterReadmissions(
+        domainCount, Endorsements::getReceiptDomainCount, /* removed= */ false);
   }
 
   private static void assertVerifiesAfterReadmissions(
-      int domainCount, ToIntFunction<Roster> signerCounter) throws InvalidMessageException {
+      int domainCount, ToIntFunction<Roster> signerCounter, boolean removed)
+      throws InvalidMessageException {
     TestCluster cluster =
         TestCluster.newBuilder().setDomains(domainCount, 1).setObjects(1, 4).build();
     ScriptedAuthority authority = new ScriptedAuthority(cluster);
     for (int domain = REMAINING_DOMAIN_COUNT; domain < domainCount; domain++) {
-      authority.excludeDomain(domain, List.of(), 1);
+      if (removed) {
+        authority.resetDomain(domain, /* removed= */ true, 1);
+      } else {
+        authority.excludeDomain(domain, List.of(), 1);
+      }
     }
     Request request = Request.getDefaultInstance();
     VerifiedState state =

@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
@@ -67,6 +68,27 @@ class RequiredHoldersTest {
     int recordCount = driver.records.size();
     driver.runFor(10_000);
     assertThat(driver.records).hasSize(recordCount);
+  }
+
+  /** The twelve other hosts have room for 72 of the 78 required copies. */
+  @Test
+  @ExpectedFailure(
+      reason = "An object without room for f + 2 copies keeps all its batches, without a bound",
+      messagePattern = "objects whose batches cannot be deleted")
+  void afterTheLossOfOneFullHostEveryObjectSettles() {
+    startCluster(/* capacity= */ REQUIRED_COUNT);
+    driver.silentDomains.add(0);
+    driver.runFor(25_000);
+    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    driver.runFor(60_000);
+
+    assertThat(IntStream.range(0, OBJECT_COUNT))
+        .filteredOn(
+            object ->
+                driver.clusterState.getGroup(object).getSettledHeight()
+                    < driver.clusterState.getHead(object).getHeight())
+        .as("objects whose batches cannot be deleted")
+        .isEmpty();
   }
 
   @Test

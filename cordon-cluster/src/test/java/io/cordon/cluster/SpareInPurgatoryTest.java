@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Complaint;
 import io.cordon.protocol.proto.Member;
@@ -26,6 +27,35 @@ class SpareInPurgatoryTest {
   @Test
   void aSpareDomainThatWasLateReplacesAConvictedReplicaWithinThirtySeconds() {
     driver.runFor(25_000);
+    addComplaintsAboutFirstDomain();
+    driver.runFor(30_000);
+    assertThat(driver.getPurgatoryHosts()).containsExactly(0);
+
+    assertReplacementOfConvictedDomain();
+  }
+
+  @Test
+  void aTransferOfTenSecondsReplacesAConvictedReplicaWithinThirtySeconds() {
+    driver.runFor(25_000);
+    driver.transferMs = 10_000;
+
+    assertReplacementOfConvictedDomain();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The transfer to the only spare domain starts after 30 s of its purgatory",
+      messagePattern = "group sizes 30 s after the conviction")
+  void aSpareDomainThatHasJustEnteredPurgatoryReplacesAConvictedReplicaWithinThirtySeconds() {
+    driver.runFor(25_000);
+    driver.transferMs = 10_000;
+    addComplaintsAboutFirstDomain();
+    driver.runUntil(() -> driver.getPurgatoryHosts().contains(0), 5_000);
+
+    assertReplacementOfConvictedDomain();
+  }
+
+  private void addComplaintsAboutFirstDomain() {
     for (Member member : listMembers(0).subList(0, 2)) {
       for (int complainant = 1; complainant <= 6; complainant++) {
         driver
@@ -34,10 +64,6 @@ class SpareInPurgatoryTest {
                 new Complaint(member.getReplicaId(), /* slow= */ false).encodeComplaint());
       }
     }
-    driver.runFor(30_000);
-    assertThat(driver.getPurgatoryHosts()).containsExactly(0);
-
-    assertReplacementOfConvictedDomain();
   }
 
   private void assertReplacementOfConvictedDomain() {

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
@@ -46,6 +47,25 @@ class StaleBundleVoteTest {
         .isEqualTo(isComplete);
 
     assertThat(commitBundle()).doesNotContain(MessageDigests.hashBatch(batch));
+  }
+
+  /** The vote and the joins travel in different blocks, which can be committed in either order. */
+  @Test
+  @ExpectedFailure(
+      reason =
+          "A bundled vote names only its host, so it counts for a copy that never had the batch",
+      messagePattern = "batches ordered with the retired learner's vote")
+  void aLateVoteDoesNotCountForTheNextLearnerOnItsHost() {
+    driver.getPayload(learner.getDomain()).addResignedReplicaIds(learner.getReplicaId());
+    driver.runFor(500);
+    Member next = Views.findReplicaOn(driver.clusterState.getGroup(0), learner.getHost());
+    assertThat(next.getReplicaId()).isNotEqualTo(learner.getReplicaId());
+    assertThat(Views.listHolders(driver.clusterState.getGroup(0))).contains(next);
+    addVote(learner);
+
+    assertThat(commitBundle())
+        .as("batches ordered with the retired learner's vote")
+        .doesNotContain(MessageDigests.hashBatch(batch));
   }
 
   /** Returns the digests of all ordered batches. */

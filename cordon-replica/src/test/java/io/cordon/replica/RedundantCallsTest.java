@@ -80,6 +80,16 @@ class RedundantCallsTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "The minimum charge of a redundant batch defers no client",
+      messagePattern = "latency of another client")
+  void smallRequestsSentToAllMembersDelayNoOtherClient() {
+    assertThat(measureMaxLatencyMs(_ -> sendToAllMembers(createRequest(0, 100, 25_000))))
+        .as("latency of another client")
+        .isLessThan(MAX_LATENCY_MS);
+  }
+
+  @Test
   void requestsSentToAllMembersDelayNoOtherClientAfterTheirFirstCharge() {
     IntConsumer attack = _ -> sendToAllMembers(createRequest(0, LARGE_BYTES, 25_000));
     measureMaxLatencyMs(attack);
@@ -104,6 +114,26 @@ class RedundantCallsTest {
                     sendToAllMembers(createRequest(0, LARGE_BYTES, 25_000));
                   }
                 }))
+        .as("latency of another client")
+        .isLessThan(MAX_LATENCY_MS);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A proposer with a batch in every round never refills its reserve",
+      messagePattern = "latency of another client")
+  void aSecondClientsBurstToAllMembersDelaysNoOtherClientOfBusyProposers() {
+    IntConsumer load =
+        _ -> {
+          for (int host = 0; host < MEMBER_COUNT; host++) {
+            harness.sendRequest(host, createRequest(1, 0, 25_000));
+          }
+        };
+    assertThat(measureMaxLatencyMs(load.andThen(createBurst(/* client= */ 0))))
+        .isLessThan(MAX_LATENCY_MS);
+    assertThat(measureMaxLatencyMs(load)).isLessThan(MAX_LATENCY_MS);
+
+    assertThat(measureMaxLatencyMs(load.andThen(createBurst(/* client= */ 2))))
         .as("latency of another client")
         .isLessThan(MAX_LATENCY_MS);
   }
@@ -180,6 +210,15 @@ class RedundantCallsTest {
     }
     callIds.forEach(harness::waitForReceipt);
     return callIds.stream().mapToLong(harness::getLatencyMs).max().orElseThrow();
+  }
+
+  /** Returns an attack that sends 20 large requests to all members in its first round. */
+  private IntConsumer createBurst(int client) {
+    return round -> {
+      for (int index = 0; round == 0 && index < 20; index++) {
+        sendToAllMembers(createRequest(client, LARGE_BYTES, 25_000));
+      }
+    };
   }
 
   private void sendToAllMembers(SignedRequest request) {

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.DomainLimiter;
+import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.proto.ReplicaMessage;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -248,6 +254,42 @@ class StoredResultLimitTest {
       assertThat(++admittedCount * MIN_RESULT_BYTES).isLessThan(CAPACITY_BYTES);
     }
     return admittedCount;
+  }
+
+  /** Each worker task looks up the results of one batch of 400 requests. */
+  @Test
+  @ExpectedFailure(
+      reason =
+          "A nearly full voter looks up a refused batch's requests without charging its domain",
+      messagePattern = "requests looked up in 4 s")
+  void aNearlyFullVoterLooksUpRefusedBatchesOnlyAtTheRateOfTheirDomain() {
+    for (int host = 1; host < 10; host++) {
+      harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = CAPACITY_BYTES;
+    }
+    storeResultsUntilRefusal();
+    countTasksDuringFlood(/* seconds= */ 10);
+
+    assertThat(400 * countTasksDuringFlood(/* seconds= */ 4))
+        .as("requests looked up in 4 s")
+        .isLessThanOrEqualTo(2 * 4 * DomainLimiter.scaleLimit(BatchBudget.TOKENS_PER_SECOND, 10));
+  }
+
+  /** Host 0 sends host 1 fifty batches a second. */
+  private long countTasksDuringFlood(int seconds) {
+    TestHost voter = harness.getHost(1).getHandler(TestHost.class);
+    long startCount = voter.computeTaskCount;
+    for (int index = 0; index < 50 * seconds; index++) {
+      Request request = createRetainedRequest().build();
+      Batch.Builder batch =
+          Batch.newBuilder()
+              .setProposerReplicaId(harness.group.findMember(0).getReplicaId())
+              .setExpiryMs(harness.cluster.getScheduler().getWallTimeMs() + 900)
+              .addAllRequests(Collections.nCopies(400, harness.testCluster.signRequest(request)));
+      harness.sendMessage(
+          0, 1, Channel.REPLICA, ReplicaMessage.newBuilder().addBatches(batch).build());
+      harness.cluster.runForMs(20);
+    }
+    return voter.computeTaskCount - startCount;
   }
 
   private void storeResultsUntilRefusal() {

@@ -27,6 +27,7 @@ final class TestHost implements EventHandler {
   long stateMemoryBytes = Long.MAX_VALUE;
   long stateCapacityBytes = Long.MAX_VALUE;
 
+  long computeTaskCount;
   private final LocalClusterState clusterState;
 
   TestHost(
@@ -94,6 +95,7 @@ final class TestHost implements EventHandler {
 
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+      computeTaskCount++;
       super.compute(
           () -> {
             try {

@@ -3,6 +3,7 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
@@ -77,6 +78,18 @@ class UnorderedBatchFloodTest {
 
   @Test
   void anEndorserChecksForgedBatchesOnlyAtTheRateOfTheirDomain() {
+    assertEndorserRate(/* isForged= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "An endorser releases the cost of an authentic batch, even if it is never ordered",
+      messagePattern = "requests accepted in 4 s")
+  void anEndorserChecksAuthenticUnorderedBatchesOnlyAtTheRateOfTheirDomain() {
+    assertEndorserRate(/* isForged= */ false);
+  }
+
+  private void assertEndorserRate(boolean isForged) {
     harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
     harness.cluster.runForMs(100);
     Consumer<Batch> sender =
@@ -86,12 +99,9 @@ class UnorderedBatchFloodTest {
                 ENDORSER,
                 Channel.ENDORSEMENT,
                 EndorsementMessage.newBuilder().addProposals(batch).build());
-    assertThat(runFlood(ENDORSER, Table.PROPOSED_BATCHES, 10, /* isForged= */ true, sender))
-        .isPositive();
+    assertThat(runFlood(ENDORSER, Table.PROPOSED_BATCHES, 10, isForged, sender)).isPositive();
 
-    assertThat(
-            runFlood(ENDORSER, Table.PROPOSED_BATCHES, 4, /* isForged= */ true, sender)
-                * BATCH_REQUESTS)
+    assertThat(runFlood(ENDORSER, Table.PROPOSED_BATCHES, 4, isForged, sender) * BATCH_REQUESTS)
         .as("requests accepted in 4 s")
         .isLessThanOrEqualTo(2 * 4 * TOKENS_PER_SECOND);
   }

@@ -5,6 +5,7 @@ import static io.cordon.transport.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.RecordedMetrics;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.runtime.Channel;
@@ -31,6 +32,8 @@ class ClientBuffersTest {
   private static final ByteString REPLY = createMessage(384 << 10);
 
   private final TestNetwork network = new TestNetwork(4, 1);
+  private volatile int sendBufferBytes = KERNEL_BUFFER_BYTES;
+  private volatile ByteString reply = REPLY;
   private TestHost host;
   private ClientConnections clients;
   private SocketAddress address;
@@ -49,7 +52,7 @@ class ClientBuffersTest {
             options.maxClientConnections(),
             new InboundPriorities(scheduler, options, host, network.cluster.getRoster()),
             TransportCounters.registerCounters(metrics),
-            (connection, _) -> connection.send(REPLY));
+            (connection, _) -> connection.send(reply));
     address =
         host.loop
             .createServerBootstrap()
@@ -58,7 +61,7 @@ class ClientBuffersTest {
                   @Override
                   protected void initChannel(SocketChannel socket) {
                     IoLoop.configureSocket(socket);
-                    socket.config().setSendBufferSize(KERNEL_BUFFER_BYTES);
+                    socket.config().setSendBufferSize(sendBufferBytes);
                     clients.addClient(socket);
                   }
                 })
@@ -81,6 +84,23 @@ class ClientBuffersTest {
 
     assertThat(getConnectionCount()).as("connections of 256 KiB each").isBetween(128, 256);
     assertNewClientIsServed();
+  }
+
+  /** Linux grants this send buffer by default, and grows one that is not set to 4 MiB. */
+  @Test
+  @ExpectedFailure(
+      reason = "No budget counts the replies that the kernel has accepted",
+      messagePattern = "bytes of unread replies")
+  void unreadRepliesInTheKernelCountAgainstTheBudget() throws Exception {
+    sendBufferBytes = 208 << 10;
+    reply = createMessage(192 << 10);
+    for (int index = 0; index < 600; index++) {
+      assertThat(sendFrame(0, 0).getInputStream().read()).isZero();
+    }
+
+    assertThat((long) getConnectionCount() * reply.size())
+        .as("bytes of unread replies")
+        .isLessThanOrEqualTo(96 << 20);
   }
 
   @Test

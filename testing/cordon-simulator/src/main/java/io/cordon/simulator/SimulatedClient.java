@@ -35,6 +35,9 @@ final class SimulatedClient implements ClientEnvironment {
   private final Map<Integer, SimulatedClientConnection> connections = new HashMap<>();
   private final Map<Long, Consumer<ManagerMessage>> callbacksByCallId = new HashMap<>();
 
+  /** Delays each call before it enters the network. Lowering it reorders calls. */
+  long sendDelayMs;
+
   /** The core counts its call ids from zero. */
   private long nextCallId = 1L << 62;
 
@@ -88,7 +91,13 @@ final class SimulatedClient implements ClientEnvironment {
 
   @Override
   public void send(int host, Host endpoint, ByteString message) {
-    connections.computeIfAbsent(host, this::connectToHost).sendToHost(message);
+    Runnable sender =
+        () -> connections.computeIfAbsent(host, this::connectToHost).sendToHost(message);
+    if (sendDelayMs == 0) {
+      sender.run();
+    } else {
+      schedule(sendDelayMs, sender);
+    }
   }
 
   private SimulatedClientConnection connectToHost(int host) {

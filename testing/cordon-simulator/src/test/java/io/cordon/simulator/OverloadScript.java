@@ -107,6 +107,10 @@ final class OverloadScript {
     simulation.runForMs(durationMs + TIMEOUT_MS + 100);
   }
 
+  void setSendDelayMs(long delayMs) {
+    client.sendDelayMs = delayMs;
+  }
+
   long getTimeMs() {
     return simulation.cluster.getScheduler().getTimeMs();
   }
