@@ -60,6 +60,8 @@ A replay can still differ in these cases, in which a restart of the earlier rele
 - The copy has signed nothing for the height, as learners and copies of 0.2.0 have not.
 - Two calls of one batch differ, and not both need more steps. Or the search exceeds 16,384 calls.
 
+Some [stack traces](replay-of-stack-traces.md#what-remains) differ too, although the earlier release could replay them.
+
 ## Changed tests
 
 | test | change |

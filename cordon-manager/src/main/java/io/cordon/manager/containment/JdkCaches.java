@@ -48,5 +48,11 @@ public final class JdkCaches {
     public RetainingMap(Map<? extends K, ? extends V> entries) {
       super(entries);
     }
+
+    /** Stack traces of release 0.4.0 have this frame. */
+    @Override
+    public V put(K key, V value) {
+      return super.put(key, value);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import io.cordon.manager.jdkhooks.ServiceThread;
+import io.cordon.manager.jdkhooks.TraceHooks;
 import io.cordon.manager.jdkhooks.ZlibHooks;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -53,7 +54,9 @@ final class JdkPatch {
     patch.bypassAccessField(kind, "utf16hashCode", "filterStringAccess");
     // This method hashes a string of one character itself, outside the intrinsic.
     patch.bypassAccessField(kind, "hashCodeOfUTF16", "hideStringAccess");
-    if (kind != ProcessKind.RELEASE_0_4) {
+    if (kind == ProcessKind.RELEASE_0_4) {
+      patch.translateFrames();
+    } else {
       patch.observeZlibStreams("java/util/zip/Inflater");
       patch.observeZlibStreams("java/util/zip/Deflater");
     }
@@ -136,6 +139,32 @@ final class JdkPatch {
                 code.with(element);
               }
             }));
+  }
+
+  private void translateFrames() throws IOException {
+    editor.addClass(TraceHooks.class);
+    editor.patchClass(
+        "java/lang/Throwable",
+        editor.insertAfterCall(
+            "getOurStackTrace",
+            "of",
+            code ->
+                JdkEditor.callHook(
+                    code,
+                    TraceHooks.class,
+                    "translateTrace",
+                    "([Ljava/lang/StackTraceElement;)[Ljava/lang/StackTraceElement;")));
+    editor.patchClass(
+        "java/lang/StackStreamFactory$StackFrameTraverser",
+        editor.insertAfterCall(
+            "consumeFrames",
+            "stream",
+            code ->
+                JdkEditor.callHook(
+                    code,
+                    TraceHooks.class,
+                    "translateWalk",
+                    "(Ljava/util/stream/Stream;)Ljava/util/stream/Stream;")));
   }
 
   private void observeZlibStreams(String name) throws IOException {

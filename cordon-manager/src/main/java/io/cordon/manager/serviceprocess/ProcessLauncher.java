@@ -1,6 +1,7 @@
 package io.cordon.manager.serviceprocess;
 
 import io.cordon.manager.ChildJvms;
+import io.cordon.manager.containment.LegacyFrames;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -97,6 +98,7 @@ final class ProcessLauncher {
       // The call's ReplayMode decides whether a string's hash throws, and not the compiler.
       options.addAll(
           List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:DisableIntrinsic=_vectorizedHashCode"));
+      options.add("-XX:MaxJavaStackTraceDepth=" + LegacyFrames.RECORDED_FRAME_COUNT);
     }
     if (Boolean.getBoolean(RemoteService.INTERPRETER_PROPERTY)) {
       options.add("-Xint");

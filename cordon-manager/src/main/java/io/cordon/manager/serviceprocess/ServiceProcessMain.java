@@ -3,6 +3,7 @@ package io.cordon.manager.serviceprocess;
 import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.containment.CallMeter;
 import io.cordon.manager.containment.HostProperties;
+import io.cordon.manager.containment.LegacyFrames;
 import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
@@ -29,6 +30,9 @@ final class ServiceProcessMain {
 
     HostHooks.setHandlers(CallMeter::refuseJdkCall, CallMeter::recordCaughtFailure);
     FileHooks.setResourceCondition(CallMeter::refusesHostAccess);
+    if (kind == ProcessKind.RELEASE_0_4) {
+      LegacyFrames.installTranslator();
+    }
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
     Runtime.getRuntime()

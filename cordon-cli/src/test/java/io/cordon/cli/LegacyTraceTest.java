@@ -1,0 +1,93 @@
+package io.cordon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.api.Service;
+import io.cordon.api.ServiceContext;
+import io.cordon.execution.RuleSet;
+import io.cordon.manager.ServiceCatalog;
+import io.cordon.manager.ServiceJar;
+import io.cordon.protocol.proto.ServiceVersion;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the stacks that a replay shows to a jar with those of the real earlier releases. */
+class LegacyTraceTest {
+  private static final Path SOURCE = Path.of("src/test/resources/stack-traces/CounterService.txt");
+
+  /**
+   * The payload, and the checksum of the result of release 0.4.0 under containment versions 2, 1
+   * and 0. Version 0 refuses no reflective call, and so has no trace of one.
+   */
+  private static final String RELEASE_0_4_CHECKSUMS =
+      """
+      parse       | cfd73374 | 2313e86d | 6f7a42c7
+      cause       | 1a1f6c29 | 9d0172a1 | 3c03463f
+      thread      | 219f43da | 776bc65b | c1060ac0
+      fields      | 9df274e1 | 9e9f87eb | 9e705d15
+      walker      | 3272b3a2 | f402f364 | 180276fe
+      initializer | 658c44f4 | 658c44f4 | 41ec8fa3
+      constructor | c73b4a89 | c73b4a89 | beda5616
+      superclass  | 1a7ad0b7 | 1a7ad0b7 | 42fd9fc7
+      deep        | 787116e1 | 787116e1 | 787116e1
+      handle      | 677a6ea5 | 7623a76d |
+      instance    | 94a1cbb7 | 7934f9c3 |
+      map         | 7b9e81fb | 7bc6fd7c | 4e25f91c
+      forbidden   | 1fe071a9 | 47489cc4 | 94fd9894
+      clock       | 8d5c3d48 | cb360140 | 58ae3ba0
+      reflection  | ad97ea05 | 856bd129 |
+      stream      | 505bbdbf | 7a202c44 | bc77d5c1
+      class       | 0ff5013b | e4f079b3 | 555525a3
+      """;
+
+  private static final ServiceContext CONSTANT_CONTEXT =
+      (ServiceContext)
+          Proxy.newProxyInstance(
+              ServiceContext.class.getClassLoader(),
+              new Class<?>[] {ServiceContext.class},
+              (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : (Object) 0);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1, 0})
+  void aReplayShowsTheFramesOfRelease04(int containmentVersion) throws IOException {
+    Service service = loadService(containmentVersion, RuleSet.RELEASE_0_4);
+    for (String row : RELEASE_0_4_CHECKSUMS.lines().toList()) {
+      List<String> cells = List.of(row.split(" *[|] *", -1));
+      String checksum = cells.get(3 - containmentVersion);
+      if (!checksum.isEmpty()) {
+        assertChecksum(service, cells.getFirst(), checksum);
+      }
+    }
+  }
+
+  private Service loadService(int containmentVersion, RuleSet ruleSet) throws IOException {
+    Path jar = CounterJars.compileJar(directory.resolve("a.jar"), Files.readString(SOURCE));
+    ServiceVersion version =
+        ServiceVersion.newBuilder()
+            .setName("counter")
+            .setContainmentVersion(containmentVersion)
+            .setJarDigest(ServiceJar.openJar(jar).getDigest())
+            .build();
+    return new ServiceCatalog(directory).findLegacyService(version, ruleSet).orElseThrow();
+  }
+
+  /** The checksum omits the JDK's line numbers, which vary with its build. */
+  private static void assertChecksum(Service service, String payload, String expectedChecksum) {
+    String result = new String(service.execute(CONSTANT_CONTEXT, payload.getBytes(UTF_8)), UTF_8);
+    CRC32 checksum = new CRC32();
+    checksum.update(result.replaceAll("(java[.]base/\\S+[.]java):\\d+", "$1").getBytes(UTF_8));
+    assertThat("%08x".formatted(checksum.getValue()))
+        .as("checksum of the result of %s:%n%s", payload, result)
+        .isEqualTo(expectedChecksum);
+  }
+}

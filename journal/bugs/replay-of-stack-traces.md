@@ -1,0 +1,21 @@
+# A stored stack trace stopped its object after an upgrade
+
+**Found** by a model at 9c60f6a0. A jar under 0.4.0 stored the `printStackTrace` text of a caught exception. All hosts agreed, and 0.4.0 replayed it.
+After the upgrade in place every replay differed, so the object stopped, and `restore cluster --archive` refused the block.
+
+**Cause.** [A replay](replay-after-upgrade.md) filters no trace, as 0.4.0 did not. So it showed the frames and line numbers of the running release.
+
+**Fix.** The process that replays 0.4.0 patches `Throwable` and `StackWalker`. `LegacyFrames` gives each of Cordon's frames its method and line in 0.4.0, or omits it. The JDK's frames stay as they are.
+The JVM records 8 further frames, so that a truncated trace has its 1,024. New heights run in other processes, which are unchanged.
+
+**Test.** `LegacyTraceTest` has the checksums of what the real 0.4.0 showed to one jar, in 17 cases under containment versions 1 and 2, and 14 under version 0. It fails if an edit adds a frame to a call of a jar, or renumbers a lambda.
+A serialized exception was compared once, byte for byte. The finder's four managers now upgrade, and their archive restores.
+
+**A wrong guess.** The first table had rows for the frames of `RemoteContext`. A failed operation of the context always rejects its request, so no result has them.
+
+## What remains
+
+- In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
+- Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
+- An update of the JDK changes the lines of its frames, as it did under 0.4.0.
+- Heights of 0.3.0 and 0.2.0.
