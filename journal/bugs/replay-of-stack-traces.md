@@ -8,14 +8,26 @@ After the upgrade in place every replay differed, so the object stopped, and `re
 **Fix.** The process that replays 0.4.0 patches `Throwable` and `StackWalker`. `LegacyFrames` gives each of Cordon's frames its method and line in 0.4.0, or omits it. The JDK's frames stay as they are.
 The JVM records 8 further frames, so that a truncated trace has its 1,024. New heights run in other processes, which are unchanged.
 
-**Test.** `LegacyTraceTest` has the checksums of what the real 0.4.0 showed to one jar, in 17 cases under containment versions 1 and 2, and 14 under version 0. It fails if an edit adds a frame to a call of a jar, or renumbers a lambda.
+**Test.** `LegacyTraceTest` has the checksums of what the real 0.4.0 showed to one jar, in 19 cases under containment versions 1 and 2, and 16 under version 0. It fails if an edit adds a frame to a call of a jar, or renumbers a lambda.
 A serialized exception was compared once, byte for byte. The finder's four managers now upgrade, and their archive restores.
 
 **A wrong guess.** The first table had rows for the frames of `RemoteContext`. A failed operation of the context always rejects its request, so no result has them.
+The first case of a truncated trace exceeded the limit on results, and so compared none of Cordon's frames.
+
+## The message of a string's hash
+
+The same model saw a replay differ after `TrustManagerFactory.init(null)`, and suspected a one-time initialization. The cause was the message of the `NullPointerException` that 0.4.0 threw for the hash of a string outside Latin-1.
+It named the JDK's null field, and in a replay it named Cordon's hook. The replay now throws from that field (the cases `hash` and `character`). Four managers of 0.4.0 that had stored the message upgraded.
+
+## Release 0.3.0
+
+Its process has no patch of the JDK. We added none, because that disables the class data archive, which can change the order in which reflection lists methods.
+Instead, `LegacyTraceCalls` wraps the jar's own calls of `getStackTrace` and `printStackTrace`, and replaces the frames below the jar by those of 0.3.0. Four managers of 0.3.0 that had stored a trace upgraded.
 
 ## What remains
 
 - In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
 - Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
 - An update of the JDK changes the lines of its frames, as it did under 0.4.0.
-- Heights of 0.3.0 and 0.2.0.
+- Up to 0.3.0: a `StackWalker` (an expected failure), a trace that is read by reflection, by serialization or inside the JDK, and Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`.
+- Up to 0.3.0, traces under containment version 0 (an expected failure). On four managers of 0.2.0, the object refused requests after the upgrade.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.RuleSet;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,11 +35,11 @@ class LegacyTraceTest {
       cause       | 1a1f6c29 | 9d0172a1 | 3c03463f
       thread      | 219f43da | 776bc65b | c1060ac0
       fields      | 9df274e1 | 9e9f87eb | 9e705d15
-      walker      | 3272b3a2 | f402f364 | 180276fe
+      walker      | 8bafaddd | 30444e11 | 94ac5a61
       initializer | 658c44f4 | 658c44f4 | 41ec8fa3
-      constructor | c73b4a89 | c73b4a89 | beda5616
+      constructor | 7e1be224 | 7e1be224 | 60c83f70
       superclass  | 1a7ad0b7 | 1a7ad0b7 | 42fd9fc7
-      deep        | 787116e1 | 787116e1 | 787116e1
+      deep        | 6fe1903c | 20feab9c | 5b7cc8a1
       handle      | 677a6ea5 | 7623a76d |
       instance    | 94a1cbb7 | 7934f9c3 |
       map         | 7b9e81fb | 7bc6fd7c | 4e25f91c
@@ -46,6 +48,8 @@ class LegacyTraceTest {
       reflection  | ad97ea05 | 856bd129 |
       stream      | 505bbdbf | 7a202c44 | bc77d5c1
       class       | 0ff5013b | e4f079b3 | 555525a3
+      hash        | fc6ac032 | 7e8a0eba | db1c657d
+      character   | e9d82d93 | 160c9e2f | b2aab937
       """;
 
   private static final ServiceContext CONSTANT_CONTEXT =
@@ -68,6 +72,38 @@ class LegacyTraceTest {
         assertChecksum(service, cells.getFirst(), checksum);
       }
     }
+  }
+
+  @Test
+  void aReplayShowsTheOuterFramesOfRelease03() throws IOException {
+    Service service = loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3);
+    assertChecksum(service, "parse", "bd20e81b");
+    assertChecksum(service, "cause", "4d813bdb");
+    assertChecksum(service, "thread", "ca6ab228");
+    assertChecksum(service, "fields", "2ac598bb");
+    assertChecksum(service, "initializer", "e088efbf");
+    assertChecksum(service, "superclass", "49e9d607");
+    assertChecksum(service, "deep", "9eb3de19");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "The process that replays release 0.3.0 has no patch of StackWalker",
+      messagePattern = "(?s)checksum of the result of walker.*CallHandler")
+  void aStackWalkerShowsTheFramesOfRelease03() throws IOException {
+    assertChecksum(
+        loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3), "walker", "8cb88e98");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Up to 0.3.0, a trace under containment version 0 had the manager's frames",
+      messagePattern = "(?s)trace of the replay.*CallHandler")
+  void aReplayShowsTheFramesOfRelease02() throws IOException {
+    Service service = loadService(/* containmentVersion= */ 0, RuleSet.RELEASE_0_3);
+    assertThat(new String(service.execute(CONSTANT_CONTEXT, "parse".getBytes(UTF_8)), UTF_8))
+        .as("trace of the replay")
+        .contains("io.cordon.execution.BatchExecutor");
   }
 
   private Service loadService(int containmentVersion, RuleSet ruleSet) throws IOException {

@@ -46,6 +46,7 @@ public final class ClassInstrumenter {
           JdkCaches.class.getName(),
           JdkCaches.RetainingMap.class.getName(),
           JdkCalls.class.getName(),
+          LegacyTraceCalls.class.getName(),
           ReflectiveCalls.class.getName(),
           SizedCall.class.getName());
 
@@ -149,6 +150,12 @@ public final class ClassInstrumenter {
         default -> {}
       }
       switch (element) {
+        case InvokeInstruction call
+            when ruleSet == RuleSet.RELEASE_0_3 && containmentVersion == 1 ->
+            LegacyTraceCalls.wrapCall(
+                builder,
+                call,
+                () -> calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot()));
         case InvokeInstruction call ->
             calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
         case InvokeDynamicInstruction call -> calls.emitDynamicCall(builder, call);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 public final class LegacyFrames implements TraceHooks.Translator {
   /** The JVM's default limit on the length of a trace. */
-  private static final int MAX_FRAME_COUNT = 1024;
+  static final int MAX_FRAME_COUNT = 1024;
 
   /** The JVM must record this many frames, because the translation omits some. */
   public static final int RECORDED_FRAME_COUNT = MAX_FRAME_COUNT + 8;

@@ -15,6 +15,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
@@ -136,9 +137,37 @@ final class JdkPatch {
                 }
                 editor.recordEdit();
               } else {
+                if (kind == ProcessKind.RELEASE_0_4
+                    && element instanceof InvokeInstruction call
+                    && call.name().stringValue().endsWith("etUTF16Char")) {
+                  throwIfAccessIsNull(code, call);
+                }
                 code.with(element);
               }
             }));
+  }
+
+  /**
+   * Precedes {@code call}. If its receiver is null, makes it on the field {@code JLA}, because the
+   * exception's message names the source of the null, and a jar can have stored that message.
+   */
+  private static void throwIfAccessIsNull(CodeBuilder code, InvokeInstruction call) {
+    code.dup2_x1()
+        .pop2()
+        .dup_x2()
+        .ifThen(
+            Opcode.IFNULL,
+            block ->
+                block
+                    .getstatic(
+                        ClassDesc.of("jdk.internal.util.ArraysSupport"),
+                        "JLA",
+                        call.owner().asSymbol())
+                    .iconst_2()
+                    .newarray(TypeKind.BYTE)
+                    .iconst_0()
+                    .with(call)
+                    .pop());
   }
 
   private void translateFrames() throws IOException {
