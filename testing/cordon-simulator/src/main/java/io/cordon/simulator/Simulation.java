@@ -5,6 +5,7 @@ import io.cordon.adversary.Behavior;
 import io.cordon.adversary.Behaviors;
 import io.cordon.adversary.Coalition;
 import io.cordon.adversary.CompromisedNode;
+import io.cordon.api.ServiceContext;
 import io.cordon.consensus.Commit;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ObjectState;
@@ -66,12 +67,8 @@ public final class Simulation {
 
   private final ServiceResolver services =
       new ClassPathServiceResolver(
-          List.of(
-              new LargeValueService(
-                  new PrescriptionService(),
-                  context ->
-                      largeValueObjectFilter.test(context.getObjectIndex())
-                          && largeValueTimeFilter.test(context.getLogTimeMs()))));
+          List.of(new LargeValueService(new PrescriptionService(), this::selectLargeRequest)));
+  private boolean hasLargeRequests;
   private final Trace trace;
   final FaultInjector faults;
   final FaultyServices faultyServices = new FaultyServices();
@@ -124,6 +121,14 @@ public final class Simulation {
         : result;
   }
 
+  private boolean selectLargeRequest(ServiceContext context) {
+    boolean isLarge =
+        largeValueObjectFilter.test(context.getObjectIndex())
+            && largeValueTimeFilter.test(context.getLogTimeMs());
+    hasLargeRequests |= isLarge;
+    return isLarge;
+  }
+
   public List<Commit> listCommits() {
     return monitor.getLog().listCommits();
   }
@@ -148,6 +153,9 @@ public final class Simulation {
     trace.printLine(scenario.formatSummary());
     try {
       phases.run();
+      Invariant.RECEIPT_MATCHES_REPLAY.checkCondition(
+          hasLargeRequests || monitor.countFullBatches() == 0,
+          "a batch without large requests answered BATCH_FULL");
     } catch (RuntimeException | InvariantViolation | StackOverflowError e) {
       failure = e;
     }
