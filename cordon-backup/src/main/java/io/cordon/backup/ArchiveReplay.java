@@ -80,6 +80,22 @@ public final class ArchiveReplay implements RestoreSource {
     }
   }
 
+  /** Returns the cluster state from which a restore takes the keys. It reads no segment. */
+  public static CertifiedSnapshot readNewestSnapshot(BackupDirectory backups, Path archiveDirectory)
+      throws IOException {
+    ArchiveFiles files = new ArchiveFiles(backups.cluster(), archiveDirectory);
+    return selectNewer(
+        backups.readNewestSnapshot(),
+        ArchiveEnd.verifyManifest(files, List.of(), backups.allowsOldCertificates()).snapshot());
+  }
+
+  private static CertifiedSnapshot selectNewer(
+      CertifiedSnapshot saved, CertifiedSnapshot archived) {
+    return archived.getStatement().getLogTimeMs() > saved.getStatement().getLogTimeMs()
+        ? archived
+        : saved;
+  }
+
   @Override
   public BackupDirectory getBackups() {
     return backups;
@@ -104,8 +120,7 @@ public final class ArchiveReplay implements RestoreSource {
   @Override
   public Configuration readConfiguration() throws IOException {
     Configuration saved = new Configuration(backups.readNewestSnapshot());
-    Configuration archived = new Configuration(lastSnapshot);
-    Configuration newest = archived.logTimeMs() > saved.logTimeMs() ? archived : saved;
+    Configuration newest = new Configuration(selectNewer(saved.newestSnapshot(), lastSnapshot));
     long limitMs = untilMs.orElse(Long.MAX_VALUE);
     SnapshotReader newestState = newest.newestSnapshot().reader();
     Configuration base = newestState.getConfigChangeTimeMs() > limitMs ? saved : newest;

@@ -52,6 +52,8 @@ public record ClusterRestorer(
       RestoreSource.Configuration saved = data.readConfiguration();
       ServiceSpec service = CertifiedSnapshot.loadService(saved.config().getService(), catalog);
       adoptConfiguration(source.getGenesis(), saved, service);
+      // Refuses an invalid spec before any object is written.
+      GenesisBuilder.buildGenesis(spec);
       RestoreSource.ObjectFunction<ObjectState> migration =
           restored -> {
             objectListener.accept(restored.backup());

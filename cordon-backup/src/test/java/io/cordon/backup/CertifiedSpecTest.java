@@ -12,6 +12,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.StateProof;
 import io.cordon.setup.CertifiedSpec;
@@ -65,6 +66,19 @@ class CertifiedSpecTest {
             CertifiedSpec.computeReplicaCounts(
                 cluster.getGenesis(), List.of(createResize(7, ""), createResize(9, "refused"))))
         .containsExactly(7, otherCount);
+  }
+
+  @Test
+  void aGroupSizeAboveTheDomainCountIsReducedToIt(@TempDir Path directory) throws IOException {
+    state.getGroupsBuilder(0).getPlacementBuilder().setTargetCount(5);
+    state.getGroupsBuilder(1).getPlacementBuilder().setTargetCount(3);
+    ClusterSpec spec =
+        SpecReader.readSpec(
+            Files.writeString(directory.resolve("spec.yaml"), describeCluster().formatYaml(null)));
+
+    assertThat(GenesisBuilder.buildGenesis(spec).genesis().getObjectsList())
+        .extracting(ObjectSpec::getReplicaCount)
+        .containsExactly(4, 3);
   }
 
   @Test

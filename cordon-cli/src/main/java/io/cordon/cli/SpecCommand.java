@@ -1,6 +1,9 @@
 package io.cordon.cli;
 
 import com.google.protobuf.ByteString;
+import io.cordon.backup.ArchiveReplay;
+import io.cordon.backup.BackupDirectory;
+import io.cordon.backup.CertifiedSnapshot;
 import io.cordon.backup.Decryption;
 import io.cordon.client.CordonClient;
 import io.cordon.client.History;
@@ -17,6 +20,7 @@ import io.cordon.setup.CertifiedSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +49,13 @@ final class SpecCommand {
     @Nullable Path backupDirectory;
 
     @Option(
+        names = "--archive",
+        paramLabel = "DIR",
+        description =
+            "With --backup: include the later changes of hosts and keys that this archive has.")
+    @Nullable Path archiveDirectory;
+
+    @Option(
         names = "--output",
         required = true,
         paramLabel = "FILE",
@@ -57,24 +68,21 @@ final class SpecCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterIdentity cluster = genesis.readIdentityWithEpochs();
-      CertifiedSpec spec =
-          backupDirectory == null
-              ? fetchSpec()
-              : lostObjectOptions
-                  .omitLostObjects(
-                      certificateOptions.openBackup(
-                          cluster,
-                          backupDirectory,
-                          /* allowsUncertified= */ false,
-                          Decryption.NONE))
-                  .readNewestSnapshot()
-                  .describeCluster(cluster.getGenesis());
+      if (archiveDirectory != null && backupDirectory == null) {
+        throw new IllegalArgumentException("--archive needs --backup");
+      }
+      CertifiedSpec spec = backupDirectory == null ? fetchSpec() : readSavedSpec(backupDirectory);
       DurableFiles.writePrivateFile(
           specFile,
           spec.formatYaml(findJarFile(spec.service().getJarDigest()))
               .getBytes(StandardCharsets.UTF_8));
       int domainCount = spec.listTrustedDomains().size();
+      int maxReplicaCount = Collections.max(spec.replicaCounts());
+      if (maxReplicaCount > domainCount) {
+        output.printProgress(
+            "warning: only %d domains remain, so the spec lowers 'replicas' from %d to %1$d; to keep that group size, add domains and raise it again"
+                .formatted(domainCount, maxReplicaCount));
+      }
       output.printReport(
           Json.createObject().put("file", specFile.toString()).put("domain_count", domainCount),
           List.of(
@@ -95,6 +103,19 @@ final class SpecCommand {
               .map(ServiceJar::getFile)
               .findFirst()
               .orElse(directory.resolve(Digests.formatHex(digest) + ".jar"));
+    }
+
+    private CertifiedSpec readSavedSpec(Path directory) throws IOException {
+      ClusterIdentity cluster = genesis.readIdentityWithEpochs();
+      BackupDirectory backups =
+          lostObjectOptions.omitLostObjects(
+              certificateOptions.openBackup(
+                  cluster, directory, /* allowsUncertified= */ false, Decryption.NONE));
+      CertifiedSnapshot snapshot =
+          archiveDirectory == null
+              ? backups.readNewestSnapshot()
+              : ArchiveReplay.readNewestSnapshot(backups, archiveDirectory);
+      return snapshot.describeCluster(cluster.getGenesis());
     }
 
     private CertifiedSpec fetchSpec() throws IOException {

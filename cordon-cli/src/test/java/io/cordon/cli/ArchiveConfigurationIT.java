@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.api.ObjectRouter;
 import io.cordon.backup.proto.ArchiveManifest;
 import io.cordon.execution.ServiceEntries;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.StateFile;
@@ -213,6 +214,81 @@ class ArchiveConfigurationIT {
     }
     runCommand(0, "archive GENESIS --encrypt-to @vault.pub --output @archive");
     assertThat(runCommand(2, "archive GENESIS --output @archive").error()).contains("--encrypt-to");
+  }
+
+  @Test
+  void anExportedSpecHasTheKeysOfTheNewerOfTheBackupAndTheArchive() throws IOException {
+    runCommand(0, "backup GENESIS --output @backup");
+    rotateOperatorKey("archived");
+    runCommand(0, "archive GENESIS --output @archive");
+    restoreWithExportedSpec("backup");
+
+    rotateOperatorKey("latest");
+    runCommand(0, "backup GENESIS --output @newer");
+    restoreWithExportedSpec("newer");
+    assertThat(
+            runCommand(2, "spec export GENESIS --archive @archive --output @refused.yaml").error())
+        .contains("--archive needs --backup");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Only a receipt proves the end of a change history, and a frozen object signs none",
+      messagePattern = "(?s).*restored entries of a frozen object.*")
+  void anArchiveHasTheLastWriteOfAFrozenObject() throws IOException {
+    runCommand(0, "backup GENESIS --output @backup");
+    runCommand(0, "archive GENESIS --output @archive");
+    registerPrescription("clients/client-0000.key", "RX", 86_400_000);
+    cluster.applyChange(
+        "freeze_object: " + ObjectRouter.getObjectIndex("RX".getBytes(UTF_8), OBJECT_COUNT));
+    CommandResult.runCommand(
+        "archive --genesis %s --timeout 2 --output %s",
+        cluster.genesis, directory.resolve("archive"));
+
+    assertThat(countEntries("restored", restoreCluster("restored", ""), Instant.now()))
+        .as("restored entries of a frozen object")
+        .isOne();
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "A request that writes nothing is in no change block, so its result is not archived",
+      messagePattern = "(?s).*repeat of a denied claim.*APPROVED.*")
+  void aDeniedClaimKeepsItsIdempotencyKeyAfterARestore() throws IOException {
+    String request = "request --key @cluster/clients/client-0000.key ";
+    String claim =
+        "{\"op\":\"authorize\",\"prescription_id\":\"RX\",\"claim_id\":\"%s\",\"quantity\":1}";
+    String deniedRequest = request + "--idempotency-key denied " + claim.formatted("B");
+    registerPrescription("clients/client-0000.key", "RX", 86_400_000);
+    runCommand(0, "backup GENESIS --output @backup");
+    runCommand(0, request + claim.formatted("A") + " GENESIS");
+    assertThat(runCommand(0, deniedRequest + " GENESIS").output()).contains("NO_FILLS_LEFT");
+    runCommand(
+        0, request + "{\"op\":\"reverse\",\"prescription_id\":\"RX\",\"claim_id\":\"A\"} GENESIS");
+    assertThat(runCommand(0, deniedRequest + " GENESIS").output()).contains("NO_FILLS_LEFT");
+    runCommand(0, "archive GENESIS --output @archive");
+    cluster.close();
+    restoreCluster("restored", " --base-port " + ReservedPorts.reservePorts(2));
+    cluster = new OperatedCluster(directory.resolve("restored"));
+    cluster.startManagers();
+
+    assertThat(runCommand(0, deniedRequest + " --genesis @restored/genesis.json").output())
+        .as("repeat of a denied claim")
+        .contains("NO_FILLS_LEFT");
+  }
+
+  private void rotateOperatorKey(String keyName) throws IOException {
+    cluster.applyChange(
+        "rotate_operator_key: {index: 2, public_key: '%s'}"
+            .formatted(cluster.generateKey(keyName)));
+  }
+
+  private void restoreWithExportedSpec(String backupName) {
+    String source = "GENESIS --archive @archive --backup @" + backupName;
+    runCommand(0, "spec export %s --output @%s.yaml".formatted(source, backupName));
+    runCommand(
+        0,
+        "restore cluster %s --spec @%2$s.yaml --output @from-%2$s".formatted(source, backupName));
   }
 
   private void registerPrescription(String keyName, String id, long validForMs) {

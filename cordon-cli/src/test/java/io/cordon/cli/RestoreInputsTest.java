@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.backup.BackupDirectory;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.GenesisFile;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.StateProof;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +129,27 @@ class RestoreInputsTest {
     String withJar = spec.replace("service:\n", "service:\n  jar: missing.jar\n");
     assertThat(runRestore("records", withJar).assertExitCode(2).error()).contains("missing.jar");
     runRestore("cluster", withJar).assertExitCode(0);
+  }
+
+  @Test
+  void anInvalidSpecIsRefusedBeforeAnyObjectIsRead() throws IOException {
+    String oversized = spec.replaceFirst("replicas:.*", "replicas: 5");
+    assertThat(runRestore("cluster", oversized).assertExitCode(2).error())
+        .contains("the replica count is 5")
+        .doesNotContain("object 0");
+  }
+
+  @Test
+  void theErrorForTheOldClustersEpochFileNamesTheRemedy() throws Exception {
+    runRestore("cluster", spec).assertExitCode(0);
+    ClusterIdentity source = ClusterFiles.readIdentity(GENESIS);
+    StateProof proof =
+        new BackupDirectory(source, GENESIS.resolveSibling("backup")).readNewestSnapshot().proof();
+    Path genesisFile = outputDirectory.resolve("genesis.json");
+    EpochFile.writeEpochs(new EpochChain(source).extendChain(proof.getEpochsList()), genesisFile);
+
+    assertThat(runCommand("status --genesis %s", genesisFile).assertExitCode(2).error())
+        .contains("epochs.json", "move this file aside with the old genesis file");
   }
 
   @Test

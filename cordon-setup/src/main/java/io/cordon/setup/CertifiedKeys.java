@@ -11,6 +11,9 @@ import java.util.Set;
  * retired.
  */
 public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKeys) {
+  private static final String EXPORT_ADVICE =
+      "'cordon spec export' writes the current spec from the running cluster, or from --backup and --archive";
+
   /**
    * Refuses a spec with a retired key, and passes those keys on to its genesis. Unless {@code
    * hasNewOperators}, it also refuses other operators, and gives a spec that names none the old
@@ -45,7 +48,8 @@ public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKey
       throw new IllegalArgumentException(
           "the spec has keys that the cluster rotated, removed or excluded: "
               + String.join(", ", owners)
-              + "; 'cordon spec export' writes the current spec");
+              + "; "
+              + EXPORT_ADVICE);
     }
   }
 
@@ -55,7 +59,9 @@ public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKey
         || spec.operatorThreshold != operators.getThreshold()
         || !Set.copyOf(spec.operatorPublicKeys).equals(Set.copyOf(operators.getPublicKeysList()))) {
       throw new IllegalArgumentException(
-          "the spec's operator keys or threshold differ from the backup's; 'cordon spec export' writes the current spec, and --new-operators confirms newer ones");
+          "the spec's operator keys or threshold differ from the backup's; "
+              + EXPORT_ADVICE
+              + ", and --new-operators confirms newer ones");
     }
   }
 }

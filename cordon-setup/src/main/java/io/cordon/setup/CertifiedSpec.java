@@ -39,16 +39,18 @@ public record CertifiedSpec(
     List<Integer> replicaCounts,
     List<Integer> pendingExclusions) {
   /**
-   * Returns a spec that keeps every current key. Excluded domains are left out. {@code jarFile} is
-   * the service's jar, or null for a built-in service.
+   * Returns a spec that keeps every current key. Excluded domains are left out, and no group is
+   * larger than the number of remaining domains. {@code jarFile} is the service's jar, or null for
+   * a built-in service.
    */
   public String formatYaml(@Nullable Path jarFile) {
     Map<String, Object> spec = new LinkedHashMap<>();
     spec.put("name", genesis.getName());
     spec.put("objects", genesis.getObjectsCount());
-    spec.put(
-        "replicas",
-        Set.copyOf(replicaCounts).size() == 1 ? replicaCounts.getFirst() : replicaCounts);
+    int domainCount = listTrustedDomains().size();
+    List<Integer> counts =
+        replicaCounts.stream().map(count -> Math.min(count, domainCount)).toList();
+    spec.put("replicas", Set.copyOf(counts).size() == 1 ? counts.getFirst() : counts);
     spec.put(
         "pinned_domains",
         genesis.getObjects(0).getPinnedDomainsList().stream()

@@ -61,7 +61,11 @@ public final class EpochFile {
               });
       return stored.hasClientNames() ? extended.withClientNames(stored.getClientNames()) : extended;
     } catch (InvalidMessageException e) {
-      throw new InvalidFileException(file, "is damaged or of another cluster: " + e.getMessage());
+      throw new InvalidFileException(
+          file,
+          "is damaged or of another cluster: "
+              + e.getMessage()
+              + ". If the genesis file was replaced with a restored cluster's, move this file aside with the old genesis file");
     }
   }
 
