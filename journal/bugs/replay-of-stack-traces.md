@@ -19,10 +19,10 @@ The first case of a truncated trace exceeded the limit on results, and so compar
 The same model saw a replay differ after `TrustManagerFactory.init(null)`, and suspected a one-time initialization. The cause was the message of the `NullPointerException` that 0.4.0 threw for the hash of a string outside Latin-1.
 It named the JDK's null field, and in a replay it named Cordon's hook. The replay now throws from that field (the cases `hash` and `character`). Four managers of 0.4.0 that had stored the message upgraded.
 
-## Release 0.3.0
+## Releases 0.3.0 and 0.2.0
 
-Its process has no patch of the JDK. We added none, because that disables the class data archive, which can change the order in which reflection lists methods.
-Instead, `LegacyTraceCalls` wraps the jar's own calls of `getStackTrace` and `printStackTrace`, and replaces the frames below the jar by those of 0.3.0. Four managers of 0.3.0 that had stored a trace upgraded.
+Their process has no patch of the JDK. We added none, because that disables the class data archive, which can change the order in which reflection lists methods.
+Instead, `LegacyTraceCalls` wraps the jar's own calls of `getStackTrace` and `printStackTrace`, and replaces the frames below the jar by those of 0.3.0, or under containment version 0 by those of 0.2.0. Four managers of each release that had stored a trace upgraded. Before the fix, the object of 0.2.0 refused requests.
 
 ## What remains
 
@@ -30,4 +30,4 @@ Instead, `LegacyTraceCalls` wraps the jar's own calls of `getStackTrace` and `pr
 - Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
 - An update of the JDK changes the lines of its frames, as it did under 0.4.0.
 - Up to 0.3.0: a `StackWalker` (an expected failure), a trace that is read by reflection, by serialization or inside the JDK, and Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`.
-- Up to 0.3.0, traces under containment version 0 (an expected failure). On four managers of 0.2.0, the object refused requests after the upgrade.
+- Under containment version 0: the traces of 0.3.0, whose heights do not differ from those of 0.2.0, and those of a constructor up to 0.3.0.

@@ -96,14 +96,26 @@ class LegacyTraceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Up to 0.3.0, a trace under containment version 0 had the manager's frames",
-      messagePattern = "(?s)trace of the replay.*CallHandler")
   void aReplayShowsTheFramesOfRelease02() throws IOException {
     Service service = loadService(/* containmentVersion= */ 0, RuleSet.RELEASE_0_3);
-    assertThat(new String(service.execute(CONSTANT_CONTEXT, "parse".getBytes(UTF_8)), UTF_8))
-        .as("trace of the replay")
-        .contains("io.cordon.execution.BatchExecutor");
+    String trace = new String(service.execute(CONSTANT_CONTEXT, "parse".getBytes(UTF_8)), UTF_8);
+    assertThat(
+            trace
+                .lines()
+                .filter(line -> line.contains("io.cordon."))
+                .map(line -> line.substring("\tat ".length())))
+        .containsExactly(
+            "io.cordon.manager.containment.MeteredService.lambda$execute$0(MeteredService.java:24)",
+            "io.cordon.manager.containment.CallMeter.meterCall(CallMeter.java:41)",
+            "io.cordon.manager.containment.MeteredService.execute(MeteredService.java:24)",
+            "io.cordon.execution.ServiceCall.invokeService(ServiceCall.java:76)",
+            "io.cordon.execution.BatchExecutor$BatchRun.executeOnce(BatchExecutor.java:160)",
+            "io.cordon.execution.BatchExecutor$BatchRun.executeRequest(BatchExecutor.java:129)",
+            "io.cordon.execution.BatchExecutor.executeBatch(BatchExecutor.java:68)",
+            "io.cordon.replica.execution.ExecutionPipeline$Step.executeBatch(ExecutionPipeline.java:53)",
+            "io.cordon.replica.execution.ExecutionPipeline$Task.executeSteps(ExecutionPipeline.java:68)",
+            "io.cordon.replica.execution.ExecutionPipeline.lambda$startTask$1(ExecutionPipeline.java:244)",
+            "io.cordon.manager.WorkerPool.lambda$submitTask$0(WorkerPool.java:40)");
   }
 
   private Service loadService(int containmentVersion, RuleSet ruleSet) throws IOException {

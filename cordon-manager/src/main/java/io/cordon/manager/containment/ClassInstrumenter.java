@@ -150,8 +150,7 @@ public final class ClassInstrumenter {
         default -> {}
       }
       switch (element) {
-        case InvokeInstruction call
-            when ruleSet == RuleSet.RELEASE_0_3 && containmentVersion == 1 ->
+        case InvokeInstruction call when ruleSet == RuleSet.RELEASE_0_3 ->
             LegacyTraceCalls.wrapCall(
                 builder,
                 call,

@@ -24,16 +24,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a jar's calls of {@code getStackTrace} and {@code printStackTrace} the outer frames of
- * release 0.3.0 under containment version 1. That release's process has no patch of the JDK, so the
- * jar's classes call the public methods. See journal/bugs/replay-of-stack-traces.md.
+ * release 0.3.0 under containment version 1, and of 0.2.0 under version 0. Their process has no
+ * patch of the JDK, so the jar's classes call the public methods. See
+ * journal/bugs/replay-of-stack-traces.md.
  */
 public final class LegacyTraceCalls {
   private static final String PACKAGE_PREFIX = "io.cordon.manager.containment.";
+  private static final String REQUEST_ENTRY =
+      PACKAGE_PREFIX + "MeteredService.lambda$executeRequest$0";
   private static final ClassDesc OWNER = ClassDesc.of(LegacyTraceCalls.class.getName());
 
   private LegacyTraceCalls() {}
 
-  /** Only the first trace that a jar reads initializes this class. */
+  /** Only a jar that reads traces initializes this class. */
   private static final class OldFrames {
     static final VarHandle TRACE_FIELD =
         JdkInternals.findVarHandle(Throwable.class, "stackTrace", StackTraceElement[].class);
@@ -44,11 +47,19 @@ public final class LegacyTraceCalls {
     /** The frames that replace a method of today and all its callers. */
     static final Map<String, List<StackTraceElement>> FRAMES_BY_ENTRY =
         Map.of(
-            PACKAGE_PREFIX + "MeteredService.lambda$executeRequest$0",
+            REQUEST_ENTRY,
             createFrames(
                 "lambda$executeAttempts$0:85", "executeAttempts:85 lambda$executeWithRetry$0:38"),
             PACKAGE_PREFIX + "ServiceInstance.createService",
             createFrames("createInstance:109 lambda$new$0:24", "lambda$callJar$0:113"));
+
+    static final Map<String, List<StackTraceElement>> VERSION_0_FRAMES_BY_ENTRY =
+        Map.of(REQUEST_ENTRY, createVersion0Frames());
+
+    static @Nullable List<StackTraceElement> findFrames(StackTraceElement entry) {
+      return (CallMeter.getContainmentVersion() == 0 ? VERSION_0_FRAMES_BY_ENTRY : FRAMES_BY_ENTRY)
+          .get(entry.getClassName() + "." + entry.getMethodName());
+    }
   }
 
   /** Runs {@code emitCall}, and emits the translation if {@code call} reads a trace. */
@@ -57,6 +68,10 @@ public final class LegacyTraceCalls {
         call.opcode() == Opcode.INVOKESTATIC
             ? ""
             : call.name().stringValue() + call.type().stringValue();
+    if (method.contains("StackTrace(")) {
+      // An initializer that ran in a handler of a stack overflow could fail, and never runs again.
+      var _ = OldFrames.FRAMES_BY_ENTRY;
+    }
     if (method.equals("printStackTrace(Ljava/io/PrintWriter;)V")
         || method.equals("printStackTrace(Ljava/io/PrintStream;)V")) {
       builder
@@ -78,8 +93,7 @@ public final class LegacyTraceCalls {
     for (int index = 0; frames != null && index < frames.length; index++) {
       if (frames[index] instanceof StackTraceElement frame
           && frame.getClassName().startsWith(PACKAGE_PREFIX)
-          && OldFrames.FRAMES_BY_ENTRY.get(frame.getClassName() + "." + frame.getMethodName())
-              instanceof List<StackTraceElement> oldFrames) {
+          && OldFrames.findFrames(frame) instanceof List<StackTraceElement> oldFrames) {
         int count = Math.min(index + oldFrames.size(), LegacyFrames.MAX_FRAME_COUNT);
         StackTraceElement[] translated = Arrays.copyOf(frames, Math.max(index, count));
         for (int target = index; target < count; target++) {
@@ -120,11 +134,34 @@ public final class LegacyTraceCalls {
     List<StackTraceElement> sample = sampleJdkFrames();
     List<StackTraceElement> frames = new ArrayList<>();
     addFrames(
-        frames, "MeteredService", innerMethods + " isolateCall:140 lambda$meterAttempt$0:119");
+        frames,
+        PACKAGE_PREFIX + "MeteredService",
+        innerMethods + " isolateCall:140 lambda$meterAttempt$0:119");
     sample.stream().filter(frame -> frame.getClassName().contains("Scoped")).forEach(frames::add);
-    addFrames(frames, "CallMeter", "meterCall:76");
-    addFrames(frames, "MeteredService", "meterAttempt:118 " + outerMethods);
-    addFrames(frames, "ServiceThreads$Task", "run:49");
+    addFrames(frames, PACKAGE_PREFIX + "CallMeter", "meterCall:76");
+    addFrames(frames, PACKAGE_PREFIX + "MeteredService", "meterAttempt:118 " + outerMethods);
+    addFrames(frames, PACKAGE_PREFIX + "ServiceThreads$Task", "run:49");
+    sample.stream().filter(frame -> frame.getClassName().contains("Thread")).forEach(frames::add);
+    return frames;
+  }
+
+  /** Release 0.2.0 called a jar on the manager's worker thread. */
+  private static List<StackTraceElement> createVersion0Frames() {
+    List<StackTraceElement> sample = sampleJdkFrames();
+    List<StackTraceElement> frames = new ArrayList<>();
+    addFrames(frames, PACKAGE_PREFIX + "MeteredService", "lambda$execute$0:24");
+    sample.stream().filter(frame -> frame.getClassName().contains("Scoped")).forEach(frames::add);
+    addFrames(frames, PACKAGE_PREFIX + "CallMeter", "meterCall:41");
+    addFrames(frames, PACKAGE_PREFIX + "MeteredService", "execute:24");
+    addFrames(frames, "io.cordon.execution.ServiceCall", "invokeService:76");
+    String executor = "io.cordon.execution.BatchExecutor";
+    addFrames(frames, executor + "$BatchRun", "executeOnce:160 executeRequest:129");
+    addFrames(frames, executor, "executeBatch:68");
+    String pipeline = "io.cordon.replica.execution.ExecutionPipeline";
+    addFrames(frames, pipeline + "$Step", "executeBatch:53");
+    addFrames(frames, pipeline + "$Task", "executeSteps:68");
+    addFrames(frames, pipeline, "lambda$startTask$1:244");
+    addFrames(frames, "io.cordon.manager.WorkerPool", "lambda$submitTask$0:40");
     sample.stream().filter(frame -> frame.getClassName().contains("Thread")).forEach(frames::add);
     return frames;
   }
@@ -149,9 +186,9 @@ public final class LegacyTraceCalls {
               "app",
               null,
               null,
-              PACKAGE_PREFIX + className,
+              className,
               fields[0],
-              className.replaceFirst("[$].*", "") + ".java",
+              className.replaceAll(".*[.]|[$].*", "") + ".java",
               Integer.parseInt(fields[1]));
       // This bit marks a built-in class loader, whose name the element does not print.
       JdkInternals.findVarHandle(StackTraceElement.class, "format", byte.class)
