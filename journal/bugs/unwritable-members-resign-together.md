@@ -11,3 +11,5 @@
 **Cost.** With groups of 7, a member waits up to 216 commits longer.
 
 **Limit.** Two resignations can still coincide if one takes over 24 commits. A resigned copy stays on disk, so no write is lost. `DiskSpaceTest.membersWhoseResignationsAreLateKeepTheirQuorum` shows that with a delay of 40 commits, and is an expected failure. Longer turns would only move the limit. Only a rule of the log can refuse the second resignation.
+
+**A failed attempt,** by a model. Only the members with the lowest ids could resign, as many as the view has above its quorum. That needs no timing, and both tests of the quorum passed. But any other member then stays unwritable indefinitely, and `aMemberWhoseChangesDoNotFitBesideItsSnapshotIsRebuilt` failed. Such a member cannot tell a healthy peer from one whose resignation is in transit, so any timeout for it restores the limit.

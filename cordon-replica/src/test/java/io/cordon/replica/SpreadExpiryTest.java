@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedStateDisk;
+import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.host.InitialStateSource;
 import org.junit.jupiter.api.Test;
 
-/** A host is below its disk reserve because of 49 MB of expired entries. */
+/** A host is below its disk reserve because of 49 MB of entries. */
 class SpreadExpiryTest {
   private static final int REQUEST_COUNT = 256;
 
@@ -24,7 +25,42 @@ class SpreadExpiryTest {
     assertRecoversFromShortage(/* objectCount= */ 64);
   }
 
+  @Test
+  @ExpectedFailure(
+      reason = "Each object with an old version admits a request every 5 s, whatever it writes",
+      messagePattern = "growth of the states during the shortage")
+  void requestsThatDeleteTheOldVersionsOfManyObjectsFitTheFreeSpace() {
+    int objectCount = 64;
+    ReplicaHarness harness = createShortHost(objectCount, CounterService.FILL_PREFIX);
+    long freeBytes = harness.getHost(0).getStateDisk().getUsableBytes();
+    long stateBytes = sumStateBytes(harness);
+
+    for (int step = 0; step < 300; step++) {
+      String payload = CounterService.FILL_PREFIX + "new " + step;
+      harness.sendRequest(0, harness.createRequest(0, step % objectCount, payload));
+      harness.cluster.runForMs(50);
+    }
+
+    assertThat(sumStateBytes(harness) - stateBytes)
+        .as("growth of the states during the shortage")
+        .isLessThan(freeBytes);
+  }
+
+  private static long sumStateBytes(ReplicaHarness harness) {
+    return harness.getReplicas(0).getStatuses().stream()
+        .mapToLong(ReplicaStatus::getStateBytes)
+        .sum();
+  }
+
   private static void assertRecoversFromShortage(int objectCount) {
+    ReplicaHarness harness = createShortHost(objectCount, CounterService.EXPIRING_FILL_PREFIX);
+
+    sendIncrements(harness, objectCount, 120_000);
+
+    assertThat(harness.getReplicas(0).findDiskShortage()).as("shortage after the expiry").isEmpty();
+  }
+
+  private static ReplicaHarness createShortHost(int objectCount, String payloadPrefix) {
     ReplicaHarness harness =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(1)
@@ -38,7 +74,7 @@ class SpreadExpiryTest {
             _ -> InitialStateSource.NONE,
             1);
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      String payload = CounterService.EXPIRING_FILL_PREFIX + index;
+      String payload = payloadPrefix + index;
       harness.waitForCount(
           harness.sendRequest(0, harness.createRequest(0, index % objectCount, payload)));
     }
@@ -51,10 +87,7 @@ class SpreadExpiryTest {
       harness.cluster.runForMs(10_000);
     }
     assertThat(harness.getReplicas(0).findDiskShortage()).isNotEmpty();
-
-    sendIncrements(harness, objectCount, 120_000);
-
-    assertThat(harness.getReplicas(0).findDiskShortage()).as("shortage after the expiry").isEmpty();
+    return harness;
   }
 
   private static void sendIncrements(ReplicaHarness harness, int objectCount, long durationMs) {
