@@ -12,4 +12,12 @@
 
 **Still open.** The host's domain has no capacity for a learner, another domain has, and its candidate stalls while the object is below its copy count. The host does not know whether it had a copy, nor whether that transfer advances, so this looks like the slow replacement of a lost copy. The log would have to publish one of the two. `aFullHostIsReadyBesideAStalledLearner` is an expected failure.
 
-By reading, `cordon drain` still waits for any incomplete candidate, until its timeout.
+**`cordon drain` waited too,** as a model found by reading. Another reproduced it in the simulator: 20 s after a drain, the check of the certified state still named the object. It was not run on real processes. The drain now uses the same rule. `aDrainDoesNotWaitForACandidateThatCanAddNoCopy` failed without that, and `MissingCopiesTest` checks the other side.
+
+**Still open for drains.** A stalled learner that would add a copy blocks every drain until its timeout, so one hostile domain can do that to an object below its copy count. `aDrainEndsBesideAStalledLearner` is an expected failure.
+
+| rejected on paper, for both waits | reason |
+|---|---|
+| A time limit, or a learner's expiry | A correct transfer can be slower than any limit, and others can starve it. Each replaced disk would then cost a copy. |
+| No wait above f + 2 copies | Successive replacements would reduce every object to f + 2 copies, of which f can be hostile. |
+| No wait for the learners of up to f domains | The replacement of the lost copy is usually the only incomplete learner. |

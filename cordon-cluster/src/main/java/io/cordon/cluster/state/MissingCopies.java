@@ -17,9 +17,13 @@ import java.util.stream.Stream;
 /** Finds the objects that lack complete copies, and have a host on which the log can build one. */
 public record MissingCopies(
     Parameters parameters, Roster roster, GlobalState globalState, List<View> views) {
-  /** Returns nothing if no copy is left to wait for. */
-  public List<String> listBlockers() {
-    List<View> incompleteViews = listIncompleteViews(findUnavailableHosts());
+  /**
+   * Returns nothing if no copy is left to wait for.
+   *
+   * @param rankings maps an object to its domains, best first
+   */
+  public List<String> listBlockers(IntFunction<List<Integer>> rankings) {
+    List<View> incompleteViews = listIncompleteViews(findUnavailableHosts(), rankings);
     return incompleteViews.isEmpty()
         ? List.of()
         : List.of(
@@ -36,11 +40,7 @@ public record MissingCopies(
   public List<View> listIncompleteViews(int returningHost, IntFunction<List<Integer>> rankings) {
     BitSet unavailableHosts = findUnavailableHosts();
     unavailableHosts.clear(returningHost);
-    BitSet freeDomains = findFreeDomains(unavailableHosts);
-    int[] loads = countLoads();
-    return listIncompleteViews(unavailableHosts).stream()
-        .filter(view -> !awaitsOnlyDisplacement(view, freeDomains, loads, rankings))
-        .toList();
+    return listIncompleteViews(unavailableHosts, rankings);
   }
 
   public boolean hasCopyInDomain(View view, int domain) {
@@ -52,9 +52,14 @@ public record MissingCopies(
         .formatted(view.getObject(), listHolderHosts(view).size(), getCopyCount(view));
   }
 
-  private List<View> listIncompleteViews(BitSet unavailableHosts) {
+  private List<View> listIncompleteViews(
+      BitSet unavailableHosts, IntFunction<List<Integer>> rankings) {
     BitSet freeDomains = findFreeDomains(unavailableHosts);
-    return views.stream().filter(view -> awaitsCopy(view, freeDomains)).toList();
+    int[] loads = countLoads();
+    return views.stream()
+        .filter(view -> awaitsCopy(view, freeDomains))
+        .filter(view -> !awaitsOnlyDisplacement(view, freeDomains, loads, rankings))
+        .toList();
   }
 
   private int getCopyCount(View view) {

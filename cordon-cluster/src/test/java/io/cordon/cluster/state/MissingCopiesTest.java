@@ -13,6 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /** Five domains of two hosts. Four have a member, and host 8, which had the learner, drains. */
 class MissingCopiesTest {
+  private static final List<Integer> CANDIDATE_FIRST = List.of(4, 0, 1, 2, 3);
+  private static final List<Integer> CANDIDATE_LAST = List.of(0, 1, 2, 3, 4);
+
   private final GlobalState.Builder globalState = GlobalState.newBuilder().addDrainingHosts(8);
   private final ObjectLearners.Builder learners = globalState.addLearnersBuilder();
 
@@ -33,23 +36,30 @@ class MissingCopiesTest {
   }
 
   @Test
-  void aRestartedHostWaitsForEachCandidateThatCanAddACopy() {
-    List<Integer> candidateFirst = List.of(4, 0, 1, 2, 3);
-    List<Integer> candidateLast = List.of(0, 1, 2, 3, 4);
+  void aDrainWaitsOnlyForACandidateThatCanAddACopy() {
     learners.addIncompleteHosts(9);
-    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateFirst))
+    assertThat(listBlockers(/* capacity= */ 1)).isEmpty();
+    assertThat(createCopies(/* capacity= */ 1).listBlockers(_ -> CANDIDATE_LAST)).hasSize(1);
+    learners.setTargetReplicaCount(5);
+    assertThat(listBlockers(/* capacity= */ 1)).hasSize(1);
+  }
+
+  @Test
+  void aRestartedHostWaitsForEachCandidateThatCanAddACopy() {
+    learners.addIncompleteHosts(9);
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> CANDIDATE_FIRST))
         .isEmpty();
-    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateLast))
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> CANDIDATE_LAST))
         .hasSize(1);
-    assertThat(createCopies(/* capacity= */ 2).listIncompleteViews(8, _ -> candidateFirst))
+    assertThat(createCopies(/* capacity= */ 2).listIncompleteViews(8, _ -> CANDIDATE_FIRST))
         .hasSize(1);
     learners.setTargetReplicaCount(5);
-    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> candidateFirst))
+    assertThat(createCopies(/* capacity= */ 1).listIncompleteViews(8, _ -> CANDIDATE_FIRST))
         .hasSize(1);
   }
 
   private List<String> listBlockers(int capacity) {
-    return createCopies(capacity).listBlockers();
+    return createCopies(capacity).listBlockers(_ -> CANDIDATE_FIRST);
   }
 
   private MissingCopies createCopies(int capacity) {

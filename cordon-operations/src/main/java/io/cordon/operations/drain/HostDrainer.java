@@ -3,6 +3,7 @@ package io.cordon.operations.drain;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.state.MissingCopies;
+import io.cordon.cluster.state.Placement;
 import io.cordon.gateway.Json;
 import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.operations.Report;
@@ -82,9 +83,10 @@ public record HostDrainer(
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
+    Placement placement = Placement.createTrustedPlacement(client.getCluster().getGenesis());
     List<String> previous = List.of();
     while (true) {
-      Blockers current = fetchBlockers(history, hosts, stoppingHosts, startTimeMs);
+      Blockers current = fetchBlockers(history, placement, hosts, stoppingHosts, startTimeMs);
       List<String> blockers = current.reasons();
       if (blockers.isEmpty() || current.isPermanent() || System.nanoTime() - endNs >= 0) {
         return blockers;
@@ -105,6 +107,7 @@ public record HostDrainer(
 
   private Blockers fetchBlockers(
       ChangeHistoryCheck history,
+      Placement placement,
       List<Integer> hosts,
       List<Integer> stoppingHosts,
       long startTimeMs)
@@ -129,6 +132,9 @@ public record HostDrainer(
     MissingCopies copies =
         new MissingCopies(
             client.getCluster().getParameters(), state.getRoster(), state.getGlobalState(), views);
+    List<String> copyBlockers =
+        copies.listBlockers(
+            object -> placement.computeRanking(object, state.getRoster().getDomainCount()));
     List<Integer> skippedHosts = new ArrayList<>(stoppingHosts);
     skippedHosts.addAll(state.getGlobalState().getDrainingHostsList());
     ignoredHostNames.forEach(name -> state.getRoster().findHost(name).ifPresent(skippedHosts::add));
@@ -138,7 +144,7 @@ public record HostDrainer(
         ? new Blockers(
             Stream.concat(
                     hosts.stream().flatMap(host -> check.listBlockers(host).stream()).distinct(),
-                    Stream.concat(copies.listBlockers().stream(), historyBlockers.stream()))
+                    Stream.concat(copyBlockers.stream(), historyBlockers.stream()))
                 .toList(),
             /* isPermanent= */ false)
         : new Blockers(permanent, /* isPermanent= */ true);

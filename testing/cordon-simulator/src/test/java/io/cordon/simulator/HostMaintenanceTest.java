@@ -249,6 +249,10 @@ class HostMaintenanceTest {
   }
 
   private void setDraining(SimulatedHost host, boolean draining) {
+    setDraining(simulation, host, draining);
+  }
+
+  static void setDraining(Simulation simulation, SimulatedHost host, boolean draining) {
     DrainInstruction instruction =
         DrainInstruction.newBuilder()
             .setHost(host.getIndex())
@@ -266,7 +270,7 @@ class HostMaintenanceTest {
                 .signDigest(
                     Purpose.DRAIN_INSTRUCTION,
                     Digests.computeDigest(Purpose.DRAIN_INSTRUCTION, instruction)));
-    assertThat(callHost(host.getIndex(), call).getAccepted()).isTrue();
+    assertThat(callHost(simulation, host.getIndex(), call).getAccepted()).isTrue();
     simulation.runForMs(2_000);
   }
 
