@@ -16,6 +16,7 @@ record FeedRouter(
     Standby standby,
     ReplicaHost replicas,
     StallMonitor stallMonitor,
+    ClockMonitor clockMonitor,
     ConfigServer configServer,
     StateProofCopy proofCopy) {
   void onMessage(int host, FeedMessage message) throws InvalidMessageException {
@@ -26,7 +27,13 @@ record FeedRouter(
       }
       case STATE -> feed.onCertifiedState(message.getState());
       case HEARTBEAT -> standby.onHeartbeat(host, message.getHeartbeat());
-      case ORDER_STATUS -> replicas.onOrderStatus(message.getOrderStatus());
+      case ORDER_STATUS -> {
+        if (ClockMonitor.isReplyToMonitor(message.getOrderStatus())) {
+          clockMonitor.onOrderStatus(message.getOrderStatus());
+        } else {
+          replicas.onOrderStatus(message.getOrderStatus());
+        }
+      }
       case CONFIG_REQUEST -> configServer.onRequest(host, message.getConfigRequest());
       case CONFIG -> replicas.onConfig(message.getConfig());
       case ORDER_QUERY ->

@@ -82,10 +82,10 @@ public final class Node implements EventHandler {
     this.context = context;
     Wiring wiring = new Wiring();
     clusterState = new LocalClusterState(context.cluster());
-    clockMonitor = new ClockMonitor(context.environment(), clusterState);
     timeline = new EventTimeline(clusterState, context.cluster().getObjectCount());
     standby = new Standby(context, clusterState, wiring::submitAccusation, applicationDecorator);
     feed = new FeedSubscriber(context, clusterState, standby::getRoster, wiring);
+    clockMonitor = new ClockMonitor(context.environment(), clusterState, feed::sendOrderQuery);
     relay =
         new EvidenceRelay(
             context,
@@ -104,7 +104,14 @@ public final class Node implements EventHandler {
     proofCopy = new StateProofCopy(context.environment(), clusterState, standby, feed);
     feedRouter =
         new FeedRouter(
-            context.environment(), feed, standby, replicas, stallMonitor, configServer, proofCopy);
+            context.environment(),
+            feed,
+            standby,
+            replicas,
+            stallMonitor,
+            clockMonitor,
+            configServer,
+            proofCopy);
     evidenceRepair = new EvidenceRepair(context, standby, relay, services);
     rebuild =
         new RebuildMonitor(

@@ -13,16 +13,25 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** All clocks are right, and one host that is no standby gets its feed with a constant delay. */
+/** All clocks are right, and one host gets the commits with a constant delay. */
 class LaggingFeedClockTest {
-  private static final int LAGGING_HOST = 1;
   private static final long DELAY_MS = 8_000;
+
+  /** Host 1 is no standby. */
+  @Test
+  void aLaggingFeedIsNoClockOffset() {
+    checkClockOffset(/* laggingHost= */ 1, Set.of(Channel.FEED));
+  }
 
   @Test
   @ExpectedFailure(
-      reason = "A feed page has no time of sending, so its delay looks like a clock offset",
+      reason = "The validator that a host asks for the lag of its feed is itself behind the log",
       messagePattern = "reported clock offset")
-  void aLaggingFeedIsNoClockOffset() {
+  void aLaggingValidatorIsNoClockOffset() {
+    checkClockOffset(/* laggingHost= */ 4, Set.of(Channel.CONSENSUS, Channel.CATCH_UP));
+  }
+
+  private static void checkClockOffset(int laggingHost, Set<Channel> channels) {
     RankedCluster cluster =
         new RankedCluster(
             RankedCluster.createBuilder(4, 4).setHostCounts(2, 1, 1, 1), IntStream.empty());
@@ -32,8 +41,8 @@ class LaggingFeedClockTest {
           Runnable endDelay =
               cluster.addFilter(
                   (sender, receiver, channel, message) -> {
-                    if (receiver != LAGGING_HOST
-                        || channel != Channel.FEED
+                    if (receiver != laggingHost
+                        || !channels.contains(channel)
                         || delayedMessages.remove(message)) {
                       return true;
                     }
@@ -45,10 +54,10 @@ class LaggingFeedClockTest {
                     cluster.simulation.cluster.getScheduler().scheduleMs(DELAY_MS, delivery);
                     return false;
                   });
-          cluster.simulation.runForMs(2 * DELAY_MS);
+          cluster.simulation.runForMs(3 * DELAY_MS);
           endDelay.run();
 
-          Node node = cluster.getHost(LAGGING_HOST).getHandler(Node.class);
+          Node node = cluster.getHost(laggingHost).getHandler(Node.class);
           assertThat(node.getStatus().getClockOffsetMs())
               .as("reported clock offset")
               .isLessThan(Limits.CLOCK_WARNING_OFFSET_MS);
