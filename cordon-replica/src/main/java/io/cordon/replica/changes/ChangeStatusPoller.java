@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out for a host that has started whether the history that it may have lost is stored again.
@@ -31,11 +32,24 @@ final class ChangeStatusPoller {
   /** A holder that has ignored this many requests is faulty, and about to be replaced. */
   private static final int MAX_UNANSWERED_REQUESTS = 4;
 
+  /** A holder's disk can be replaced after its report, so a finished history counts this long. */
+  private static final long MAX_STATUS_AGE_MS = 5_000;
+
   private static final class Peer {
     final Map<Integer, ReplicaStatus> copiesByObject = new HashMap<>();
     int requestCount;
     long nextRequestMs = Long.MIN_VALUE;
     boolean expectsReply;
+    long replyTimeMs;
+
+    /** A report of copying does not expire, because it can only prolong the wait. */
+    @Nullable ReplicaStatus findStatus(int object, long nowMs) {
+      return copiesByObject.get(object) instanceof ReplicaStatus copy
+              && (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING
+                  || nowMs - replyTimeMs <= MAX_STATUS_AGE_MS)
+          ? copy
+          : null;
+    }
   }
 
   private final ReplicaContext context;
@@ -59,6 +73,7 @@ final class ChangeStatusPoller {
   void acceptStatus(int host, ChangeStatus status) {
     if (peersByHost.get(host) instanceof Peer peer && peer.expectsReply) {
       peer.expectsReply = false;
+      peer.replyTimeMs = context.getNowMs();
       peer.copiesByObject.clear();
       status.getCopiesList().stream()
           .limit(context.cluster.getObjectCount())
@@ -119,7 +134,7 @@ final class ChangeStatusPoller {
     Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, local));
     boolean lacksAnswer = false;
     for (int host : listPlacedHosts(context, object)) {
-      if (getPeer(host).copiesByObject.get(object) instanceof ReplicaStatus copy) {
+      if (getPeer(host).findStatus(object, context.getNowMs()) instanceof ReplicaStatus copy) {
         copiesByHost.put(host, copy);
       } else if (host != context.localHost) {
         lacksAnswer |= getPeer(host).requestCount <= MAX_UNANSWERED_REQUESTS;
