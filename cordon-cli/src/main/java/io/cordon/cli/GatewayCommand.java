@@ -130,7 +130,7 @@ final class GatewayCommand implements Callable<Integer> {
             new Gateway(
                 address,
                 backend,
-                codec::getCodecs,
+                codec,
                 settings,
                 access,
                 files,

@@ -123,7 +123,7 @@ final class RequestCommand implements Callable<Integer> {
       RequestSender sender = createSender(client);
       List<VersionedCodec> codecs = sender.waitForCodecs(System.nanoTime(), timeoutMs);
       if (codecs.isEmpty()) {
-        throw new IOException("no request was sent: " + Gateway.UNKNOWN_VERSION_REASON);
+        throw new IOException("no request was sent: " + sender.describeMissingCodec());
       }
       List<ByteString> keys = input.computeRoutingKeys(codecs.getFirst().codec());
       AtomicInteger printedCount = new AtomicInteger();

@@ -92,6 +92,31 @@ class ActiveCodecTest {
   }
 
   @Test
+  void aMissingCodecIsAttributedToItsCause(@TempDir Path directory) throws IOException {
+    TestCluster cluster = TestCluster.newBuilder().build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    GlobalState.Builder globalState =
+        GlobalState.newBuilder().setService(cluster.getGenesis().getService());
+    authority.setGlobalState(globalState.build());
+    reply = authority.certifyState(logTimeMs);
+    ActiveCodec codec = createCodec(cluster, new ServiceCatalog(null));
+
+    logTimeMs += 60_000;
+    assertThat(codec.describeMissingCodec()).contains("stalled").doesNotContain("jar");
+
+    globalState.getServiceBuilder().setRevision(1_000);
+    authority.setGlobalState(globalState.build());
+    reply = authority.certifyState(logTimeMs);
+    codec.refreshCodec();
+    assertThat(codec.describeMissingCodec()).contains("revision 1000").doesNotContain("jar");
+
+    activateJar(
+        authority, ServiceJar.readJar(CounterJars.buildJar(directory.resolve("v2.jar"), "2", "")));
+    codec.refreshCodec();
+    assertThat(codec.describeMissingCodec()).contains("jar").doesNotContain("certified state");
+  }
+
+  @Test
   void aTrackedUpgradeSelectsAnInstalledJarWithoutARefresh(@TempDir Path directory)
       throws IOException {
     TestCluster cluster = TestCluster.newBuilder().setServiceName("counter").build();

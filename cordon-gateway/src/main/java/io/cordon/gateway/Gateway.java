@@ -50,9 +50,6 @@ public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
   static final int MAX_CONNECTIONS = 16_384;
 
-  public static final String UNKNOWN_VERSION_REASON =
-      "not sent: no recent certified state names the active service version, or services/ lacks its jar with a ServiceCodec";
-
   public static final long VERSION_POLL_INTERVAL_MS = 500;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
@@ -83,7 +80,7 @@ public final class Gateway implements AutoCloseable {
   public record OutputFiles(Path revocationFile, @Nullable Path accessLogFile) {}
 
   private final GatewayBackend backend;
-  private final Supplier<List<VersionedCodec>> codecs;
+  private final CodecSource codecs;
   private final Settings settings;
   private final Access access;
   private final RevokedReceipts revokedReceipts;
@@ -93,14 +90,11 @@ public final class Gateway implements AutoCloseable {
   private @Nullable EpochChain encodedChain;
   private ByteBuffer encodedEpochFile = ByteBuffer.allocate(0);
 
-  /**
-   * Starts serving on {@code address}. {@code codecs} has the active version first, or none while
-   * that is unknown, and does not block.
-   */
+  /** Starts serving on {@code address}. */
   public Gateway(
       InetSocketAddress address,
       GatewayBackend backend,
-      Supplier<List<VersionedCodec>> codecs,
+      CodecSource codecs,
       Settings settings,
       Access access,
       OutputFiles files,
@@ -312,7 +306,11 @@ public final class Gateway implements AutoCloseable {
                   access.callers().listCallers().stream()
                       .flatMap(caller -> caller.findKey(backend).stream())
                       .toList())
-              .or(() -> Optional.of(UNKNOWN_VERSION_REASON).filter(_ -> codecs.get().isEmpty()))
+              .or(
+                  () ->
+                      codecs.getCodecs().isEmpty()
+                          ? Optional.of(codecs.describeMissingCodec())
+                          : Optional.empty())
               .map(reason -> createProblem(Problem.UNAVAILABLE, reason))
               .orElseGet(Gateway::createHealthResponse);
       default -> createHealthResponse();
@@ -386,11 +384,11 @@ public final class Gateway implements AutoCloseable {
       RequestTrace trace,
       RequestOptions options,
       boolean minimal) {
-    List<VersionedCodec> versions = codecs.get();
+    List<VersionedCodec> versions = codecs.getCodecs();
     if (versions.isEmpty()) {
       RequestOptions remaining = options.subtractTimeout(VERSION_POLL_INTERVAL_MS);
       return remaining.timeoutMs() <= 0
-          ? completeWithProblem(Problem.UNAVAILABLE, UNKNOWN_VERSION_REASON)
+          ? completeWithProblem(Problem.UNAVAILABLE, "not sent: " + codecs.describeMissingCodec())
           : CompletableFuture.completedFuture(exchange)
               .thenComposeAsync(
                   _ -> submitBody(key, exchange, trace, remaining, minimal),

@@ -46,7 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a gateway on loopback with a scripted backend. */
-abstract class GatewayFixture implements GatewayBackend {
+abstract class GatewayFixture implements GatewayBackend, CodecSource {
   static final String BODY = "{\"op\":\"get\",\"prescription_id\":\"RX-1\"}";
 
   static final ByteString REQUEST_ID = ByteString.fromHex("0123456789abcdef".repeat(4));
@@ -89,7 +89,7 @@ abstract class GatewayFixture implements GatewayBackend {
         new Gateway(
             new InetSocketAddress("127.0.0.1", 0),
             this,
-            () -> codecs,
+            this,
             new Gateway.Settings(1_000, 60_000),
             access,
             new Gateway.OutputFiles(
@@ -108,6 +108,16 @@ abstract class GatewayFixture implements GatewayBackend {
       ClientKey key, EncodedRequest encoded, RequestOptions options, RequestObserver observer) {
     Outcome outcome = createOutcome(key, encoded, options);
     return completionGate.thenApply(_ -> outcome);
+  }
+
+  @Override
+  public List<VersionedCodec> getCodecs() {
+    return codecs;
+  }
+
+  @Override
+  public String describeMissingCodec() {
+    return "scripted reason";
   }
 
   @Override

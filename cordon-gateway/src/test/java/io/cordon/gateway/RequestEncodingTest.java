@@ -121,6 +121,8 @@ class RequestEncodingTest extends GatewayFixture {
     codecs = List.of();
     assertProblem(sendPost(BODY), 503, false);
     assertProblem(sendGet("/readyz"), 503, false);
+    assertThat(sendPost(BODY).body()).contains("not sent: " + describeMissingCodec());
+    assertThat(sendGet("/readyz").body()).contains(describeMissingCodec());
   }
 
   @Test

@@ -3,11 +3,13 @@ package io.cordon.operations.request;
 import com.google.protobuf.ByteString;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
+import io.cordon.gateway.CodecSource;
 import io.cordon.gateway.VersionedCodec;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  * because it would drop the request fields that only the active version has. For the same reason, a
  * codec expires with the certified state that named its version.
  */
-public final class ActiveCodec {
+public final class ActiveCodec implements CodecSource {
   public static final long REFRESH_INTERVAL_MS = 2_000;
   private static final long QUERY_TIMEOUT_MS = 5_000;
 
@@ -132,15 +134,34 @@ public final class ActiveCodec {
    * unless a state that was recent two refresh intervals ago names the active version, and while
    * that version's jar is missing.
    */
+  @Override
   public List<VersionedCodec> getCodecs() {
+    return findRecentState().map(this::selectCodecs).orElse(List.of());
+  }
+
+  @Override
+  public String describeMissingCodec() {
+    // A state that has a codec has arrived after the caller's getCodecs.
+    Optional<VerifiedState> state =
+        findRecentState().filter(recent -> selectCodecs(recent).isEmpty());
+    if (state.isEmpty()) {
+      return "no recent certified state names the active service version; the log is stalled, or the cluster is unreachable";
+    }
+    ServiceVersion version = state.get().getGlobalState().getService();
+    return version.getJarDigest().isEmpty()
+        ? "this release lacks revision %d of the built-in service %s"
+            .formatted(version.getRevision(), version.getName())
+        : "services/ lacks the active service version's jar %s, or that jar has no ServiceCodec"
+            .formatted(Digests.formatHex(version.getJarDigest()));
+  }
+
+  private Optional<VerifiedState> findRecentState() {
     return knownState
         .get()
         .filter(
             state ->
                 state.isRecent(
-                    cluster.getParameters(), logTimeMs.getAsLong() - 2 * REFRESH_INTERVAL_MS))
-        .map(this::selectCodecs)
-        .orElse(List.of());
+                    cluster.getParameters(), logTimeMs.getAsLong() - 2 * REFRESH_INTERVAL_MS));
   }
 
   /** Returns the codec of every available version. */

@@ -49,7 +49,7 @@ public final class RequestSender {
     long startNs = System.nanoTime();
     List<VersionedCodec> codecs = waitForCodecs(startNs, options.timeoutMs());
     if (codecs.isEmpty()) {
-      return Response.createProblem(Problem.UNAVAILABLE, Gateway.UNKNOWN_VERSION_REASON);
+      return Response.createProblem(Problem.UNAVAILABLE, "not sent: " + describeMissingCodec());
     }
     JsonRequest encoded =
         new JsonRequest(request, codecs, options.subtractTimeout(getElapsedMs(startNs)));
@@ -93,6 +93,11 @@ public final class RequestSender {
       codecs = codec.getCodecs();
     }
     return codecs;
+  }
+
+  /** Returns why {@link #waitForCodecs} has just returned no codec. */
+  public String describeMissingCodec() {
+    return codec.describeMissingCodec();
   }
 
   private static long getElapsedMs(long startNs) {
