@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -42,6 +43,10 @@ public record ChangeChecks(boolean force) {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HISTORY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private interface ContextCheck<T> {
+    T checkContext(ChangeContext context) throws InvalidMessageException;
+  }
 
   void checkChanges(
       CordonClient client, History history, List<OperatorChange> changes, Consumer<String> progress)
@@ -96,12 +101,7 @@ public record ChangeChecks(boolean force) {
       Consumer<String> progress)
       throws IOException {
     Roster current = context.roster();
-    Roster planned;
-    try {
-      planned = context.planRoster(change);
-    } catch (InvalidMessageException e) {
-      throw createRejection(e);
-    }
+    Roster planned = runCheck(context, checked -> checked.planRoster(change));
     IntPredicate isRemoved = host -> current.isActiveHost(host) && !planned.isActiveHost(host);
     ChangeHistoryCheck check =
         new ChangeHistoryCheck(
@@ -133,11 +133,44 @@ public record ChangeChecks(boolean force) {
 
   private static boolean requiresCheckpoint(ChangeContext context, List<OperatorChange> changes)
       throws IOException {
+    // Only a change of clients has several parts.
+    return changes.size() == 1
+        && runCheck(context, checked -> checked.requiresCheckpoint(changes.getFirst()));
+  }
+
+  /** In a stall no domain creates blocks, so the validators report running domains as silent. */
+  private static <T> T runCheck(ChangeContext context, ContextCheck<T> check) throws IOException {
     try {
-      // Only a change of clients has several parts.
-      return changes.size() == 1 && context.requiresCheckpoint(changes.getFirst());
+      return check.checkContext(context);
     } catch (InvalidMessageException e) {
-      throw createRejection(e);
+      Roster roster = context.roster();
+      if (context.runningDomains().size() >= roster.getQuorum()
+          || failsWithAllDomainsRunning(context, check, e)) {
+        throw createRejection(e);
+      }
+      throw new IOException(
+          "the change cannot be checked while the log is stalled: it needs recent blocks from %d of %d domains; run 'cordon status' for the cause, and try again when the log runs"
+              .formatted(roster.getQuorum(), roster.getActiveDomains().size()),
+          e);
+    }
+  }
+
+  /** Returns whether {@code error} is independent of the domains that are reported as silent. */
+  private static boolean failsWithAllDomainsRunning(
+      ChangeContext context, ContextCheck<?> check, InvalidMessageException error) {
+    try {
+      check.checkContext(
+          new ChangeContext(
+              context.parameters(),
+              context.roster(),
+              context.globalState(),
+              context.clients(),
+              context.objects(),
+              context.roster().getActiveDomains(),
+              context.quorumEndsEpochs()));
+      return false;
+    } catch (InvalidMessageException e) {
+      return Objects.equals(e.getMessage(), error.getMessage());
     }
   }
 
@@ -154,20 +187,19 @@ public record ChangeChecks(boolean force) {
     }
   }
 
-  private void checkChange(
+  void checkChange(
       ClusterIdentity cluster,
       History history,
       Map<Integer, HostStatus> statuses,
       OperatorChange change)
       throws IOException {
-
-    try {
-      RetiredKeys.checkChange(cluster.getGenesis(), change);
-      ChangeContext context = createContext(cluster, history, statuses);
-      RunningCopyChecks.validateChange(context, change, statuses);
-    } catch (InvalidMessageException e) {
-      throw createRejection(e);
-    }
+    runCheck(
+        createContext(cluster, history, statuses),
+        context -> {
+          RetiredKeys.checkChange(cluster.getGenesis(), change);
+          RunningCopyChecks.validateChange(context, change, statuses);
+          return change;
+        });
     Roster roster = history.state().getRoster();
     for (OperatorAction action : change.getActionsList()) {
       ByteString digest = action.getSetService().getJarDigest();
