@@ -7,3 +7,5 @@
 **Fix.** `ActiveCodec` names the cause: no recent certified state, a missing jar with its digest, or a built-in revision that the release lacks.
 
 **Test.** `ActiveCodecTest.aMissingCodecIsAttributedToItsCause` failed with the earlier message. `RequestEncodingTest.nothingIsSentUntilTheActiveVersionIsKnown` checks that the responses contain the cause.
+
+On four real managers, of which two were killed, the 503 named the stall and no jar.

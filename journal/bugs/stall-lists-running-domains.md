@@ -6,6 +6,6 @@
 
 **Fix.** If fewer than Q domains count as running, a refusal names the stall and suggests no override. An error that also occurs with all domains running, such as an unknown name, is reported as before. The same changes are refused as before, by `prepare` and `submit`.
 
-**Test.** `StalledLogChecksTest.aRefusalThatAStallCausesNamesTheStall` failed without the fix.
+**Test.** `StalledLogChecksTest.aRefusalThatAStallCausesNamesTheStall` failed without the fix. On four real managers, of which two were killed, `prepare` named the stall, and it passed after their restart.
 
 **Not chosen.** Counting a domain as running if its validator answers would accept a removal during a partition, and operators may reach only some domains.
