@@ -20,8 +20,8 @@ public final class GroupCache {
   /** Reusing a slab evicts all its groups, so a smaller ring would evict busy ones too. */
   private static final int MIN_SLAB_COUNT = 4;
 
-  /** The ring holds a few times the states' current groups. */
-  private static final int STATE_BYTES_PER_RING_BYTE = 2;
+  /** The ring holds about twice the states' current groups. */
+  private static final int STATE_BYTES_PER_RING_BYTE = 3;
 
   /** The mean group has about 200 bytes, so the index is at most two thirds full. */
   private static final int RING_BYTES_PER_SLOT = 128;

@@ -39,7 +39,7 @@ class GroupCacheTest {
     GroupCache cache = new GroupCache(30 << 20);
     Random random = new Random(1);
     int key = 0;
-    for (int stateMib : new int[] {1, 32, 1_000}) {
+    for (int stateMib : new int[] {1, 48, 1_000}) {
       cache.setStateBytes((long) stateMib << 20);
       int hitCount = 0;
       for (int endKey = key + 60_000; key < endKey; key++) {
@@ -53,7 +53,7 @@ class GroupCacheTest {
       }
       assertThat(hitCount).isGreaterThan(10_000);
       assertThat(cache.getAllocatedBytes() >> 20)
-          .isCloseTo(Math.clamp(stateMib / 2, 8, 24), within(2L));
+          .isCloseTo(Math.clamp(stateMib / 3, 8, 24), within(2L));
     }
   }
 
