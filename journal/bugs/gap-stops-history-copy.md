@@ -26,4 +26,22 @@
 
 **Cost.** After a restore from an archive, the removal of a dead host needs `--allow-loss` for the restored objects until their gaps have expired.
 
-**Still open.** A copy with a gap has the same status as one on a host with `change_history_hours: 0`, so the rule for gaps applies only if some copy of any object is complete. `aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap` is the expected failure; a fix needs the difference in the status message. The certified state lists no learners, so a silent learner is not awaited. That matters only if all remaining members falsely report a complete history.
+## A removal passed as soon as the only source of a gap answered
+
+**Found by** two models, each with eight real managers. A former holder that was down had the only copy of some blocks. Operators started it, and its removal applied 2 s later. `changefeed` then printed 0 of 40 changes, and 13 of 40 in the other case.
+
+**Cause.** The check counted a removed host only if it was silent or reported a complete copy. A former holder reports no copy, and the holders ask it again only after 12 s, or minutes with several gaps. Also, a gap had the same status as `change_history_hours: 0`, so the rule applied only if some copy of any object was complete.
+
+| option | result of the argument |
+|---|---|
+| Search again when a host returns | It only shortens the window |
+| Report a gap that a host has not denied as copying | One dead or hostile host would block `wait`, `drain` and readiness |
+| Report which hosts have denied each gap | It needs a new status field, and the removed host can still have the blocks that no link names |
+| The command asks the removed host for the blocks | Only a reader's key may read changes |
+| **Await the end of the gap** | Built |
+
+**Fix.** Unless f + 1 remaining domains are complete, a gap blocks every removal, whoever answers. A host that keeps no history reports none to commands, so a gap is unambiguous. The same condition awaits silent hosts that can be learners, which the certified state does not list, and silent members of an object that only the removed host reports.
+
+**Test.** In `ChangeHistoryCheckTest`, these failed without the fix: `aRemovalOfAFormerHolderThatAnswersAwaitsTheEndOfAGap`, `aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap`, `aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete`, `aRemovalAwaitsSilentMembersIfOnlyTheRemovedHostReportsTheObject` and `membersWithoutAHistoryDelayARemovalOnlyIfAnotherHostKeepsOne`. So did `ChangeHistoryStatusTest.aHostThatKeepsNoHistoryReportsNoGap`.
+
+**Cost.** While an object has a gap that no host can fill, the removal or key rotation of a running host needs `--allow-loss` for it too.

@@ -1,6 +1,5 @@
 package io.cordon.operations;
 
-import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE;
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE;
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED;
 
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -68,27 +68,43 @@ public final class ChangeHistoryCheck {
 
   /**
    * Returns nothing if the removal of the hosts that match {@code isRemoved} loses no block. A
-   * removal is final, so without a correct complete copy it also awaits hosts that do not answer.
+   * removal is final, so without a correct complete copy it also awaits gaps and silent hosts.
    */
   public List<String> listRemovalBlockers(
       Roster roster,
       IntFunction<View> getView,
       Map<Integer, HostStatus> statuses,
       IntPredicate isRemoved) {
+    if (statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .noneMatch(ChangeHistoryCheck::hasHistory)) {
+      return List.of();
+    }
     SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByObject =
         groupCopies(statuses, isRemoved.negate());
+    Map<Integer, Map<Integer, ReplicaStatus>> removedCopies = groupCopies(statuses, isRemoved);
+    removedCopies.keySet().forEach(object -> copiesByObject.putIfAbsent(object, Map.of()));
     Blocker copying = findCopyingHosts(roster, copiesByObject);
     copiesByObject.values().removeIf(copies -> ChangeHistoryWait.hasCorrectCopy(roster, copies));
+
+    List<Integer> silentHosts = listActiveHosts(roster, host -> !statuses.containsKey(host));
+    List<Integer> removedHosts = listActiveHosts(roster, isRemoved);
     Blocker silent =
         createBlocker(
-            "may be incomplete on members that do not answer, on",
+            "may be incomplete on members or possible learners that do not answer, on",
             copiesByObject,
             (object, _) ->
-                getView.apply(object).getMembersList().stream()
-                    .map(Member::getHost)
-                    .filter(host -> !isRemoved.test(host) && !statuses.containsKey(host))
-                    .toList());
-    Blocker gaps = findGapSources(roster, copiesByObject, statuses, isRemoved);
+                selectPossibleHolders(roster, getView.apply(object), silentHosts, isRemoved));
+    Blocker gaps =
+        createBlocker(
+            "has a gap, whose blocks may be only on",
+            copiesByObject,
+            (object, copies) ->
+                listGapSources(
+                    copies.values(),
+                    silentHosts,
+                    removedHosts,
+                    removedCopies.getOrDefault(object, Map.of())));
 
     List<String> messages = new ArrayList<>();
     SortedSet<Integer> objects = new TreeSet<>();
@@ -100,7 +116,7 @@ public final class ChangeHistoryCheck {
     }
     if (!messages.isEmpty()) {
       messages.add(
-          "a removed host may have the only copy of some changes, so try again when those hosts answer and have finished, or accept the loss with change prepare --allow-loss "
+          "a removed host may have the only copy of some changes, so try again when those hosts answer and the history is complete, or accept the loss with change prepare --allow-loss "
               + objects.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
     return messages;
@@ -116,37 +132,59 @@ public final class ChangeHistoryCheck {
   }
 
   /**
-   * Finds the hosts that may fill a gap: removed ones that are complete, and all that are silent.
-   * Even a silent host that stays counts, because its blocks can name those of a removed host.
+   * Returns those of {@code hosts} that stay and are members or can be learners. The certified
+   * state lists no learners, so any host of a domain without a remaining member can be one.
    */
-  private Blocker findGapSources(
-      Roster roster,
-      Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject,
-      Map<Integer, HostStatus> statuses,
-      IntPredicate isRemoved) {
-    // With change_history_hours: 0, every copy has the same report as one with a gap.
-    boolean keepsHistory =
-        statuses.values().stream()
-            .anyMatch(status -> hasState(status.getReplicasList(), CHANGE_HISTORY_STATE_COMPLETE));
-    List<Integer> silentHosts =
-        IntStream.range(0, roster.getHostCount())
-            .filter(host -> roster.isActiveHost(host) && !statuses.containsKey(host))
-            .boxed()
+  private static List<Integer> selectPossibleHolders(
+      Roster roster, View view, List<Integer> hosts, IntPredicate isRemoved) {
+    List<Integer> members =
+        view.getMembersList().stream()
+            .map(Member::getHost)
+            .filter(host -> roster.isActiveHost(host) && !isRemoved.test(host))
             .toList();
-    Map<Integer, Map<Integer, ReplicaStatus>> removedCopies = groupCopies(statuses, isRemoved);
-    return createBlocker(
-        "has a gap, whose blocks may be only on",
-        copiesByObject,
-        (object, copies) -> {
-          if (!keepsHistory || !hasState(copies.values(), CHANGE_HISTORY_STATE_UNAVAILABLE)) {
-            return List.of();
-          }
-          List<Integer> hosts = new ArrayList<>(silentHosts);
-          removedCopies.getOrDefault(object, Map.of()).entrySet().stream()
-              .filter(entry -> entry.getValue().getChangeHistory() == CHANGE_HISTORY_STATE_COMPLETE)
-              .forEach(entry -> hosts.add(entry.getKey()));
-          return hosts;
-        });
+    Set<Integer> memberDomains =
+        members.stream().map(roster::getDomainOf).collect(Collectors.toSet());
+    return hosts.stream()
+        .filter(host -> !isRemoved.test(host))
+        .filter(host -> members.contains(host) || !memberDomains.contains(roster.getDomainOf(host)))
+        .toList();
+  }
+
+  /**
+   * Returns the hosts that may have blocks that the remaining {@code copies} lack. Any removed host
+   * can fill a gap, because a former holder reports no copy, and no report says which hosts have
+   * denied a block. The blocks of a silent host that stays can name those of a removed host.
+   */
+  private static List<Integer> listGapSources(
+      Collection<ReplicaStatus> copies,
+      List<Integer> silentHosts,
+      List<Integer> removedHosts,
+      Map<Integer, ReplicaStatus> removedCopiesByHost) {
+    boolean hasGap = hasState(copies, CHANGE_HISTORY_STATE_UNAVAILABLE);
+    if (!hasGap && !hasState(copies, CHANGE_HISTORY_STATE_UNSPECIFIED)) {
+      return List.of();
+    }
+    List<Integer> hosts = new ArrayList<>(silentHosts);
+    for (int host : removedHosts) {
+      if (hasGap
+          || (removedCopiesByHost.get(host) instanceof ReplicaStatus copy && hasHistory(copy))) {
+        hosts.add(host);
+      }
+    }
+    return hosts;
+  }
+
+  private static List<Integer> listActiveHosts(Roster roster, IntPredicate filter) {
+    return IntStream.range(0, roster.getHostCount())
+        .filter(roster::isActiveHost)
+        .filter(filter)
+        .boxed()
+        .toList();
+  }
+
+  /** A serving copy reports no history only with {@code change_history_hours: 0}. */
+  private static boolean hasHistory(ReplicaStatus copy) {
+    return copy.getChangeHistory() != CHANGE_HISTORY_STATE_UNSPECIFIED;
   }
 
   private static boolean hasState(Collection<ReplicaStatus> copies, ChangeHistoryState state) {
@@ -162,7 +200,7 @@ public final class ChangeHistoryCheck {
           for (ReplicaStatus copy : status.getReplicasList()) {
             if (isIncluded.test(host)
                 && isCheckedObject.test(copy.getObject())
-                && copy.getChangeHistory() != CHANGE_HISTORY_STATE_UNSPECIFIED) {
+                && (hasHistory(copy) || copy.getServing())) {
               copiesByObject
                   .computeIfAbsent(copy.getObject(), _ -> new HashMap<>())
                   .put(host, copy);

@@ -160,18 +160,67 @@ class ChangeHistoryCheckTest {
             .setChangeHistory(CHANGE_HISTORY_STATE_COMPLETE)
             .build();
     statuses.put(getHost(5), HostStatus.newBuilder().addReplicas(otherCopy).build());
-    assertThat(formatRemovalBlockers(statuses)).isEmpty();
-
     statuses.remove(getHost(silentDomain));
 
     assertThat(formatRemovalBlockers(statuses))
-        .contains("has a gap, whose blocks may be only on 1 hosts: " + getHostName(silentDomain));
+        .containsPattern(
+            "has a gap, whose blocks may be only on [^;]*" + getHostName(silentDomain));
+  }
+
+  /** A former holder reports no copy, and the holders' next search can be minutes away. */
+  @Test
+  void aRemovalOfAFormerHolderThatAnswersAwaitsTheEndOfAGap() {
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 1, 2, 3, 4);
+    assertThat(formatRemovalBlockers(createStatuses()))
+        .contains("has a gap, whose blocks may be only on 1 hosts: " + getHostName(0))
+        .endsWith("--allow-loss 0");
+
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 1, 2, 3);
+
+    assertThat(formatRemovalBlockers(createStatuses())).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The reports equal those of a cluster that keeps no history",
-      messagePattern = "(?s).*removal blockers.*")
+  void aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.remove(getHost(5));
+    statuses.remove(roster.getActiveHosts(1).getLast());
+    assertThat(formatRemovalBlockers(statuses))
+        .contains("do not answer, on 1 hosts: " + getHostName(5));
+
+    statuses.put(getHost(3), statuses.get(getHost(1)));
+
+    assertThat(formatRemovalBlockers(statuses)).isEmpty();
+  }
+
+  @Test
+  void aRemovalAwaitsSilentMembersIfOnlyTheRemovedHostReportsTheObject() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.keySet().removeAll(List.of(getHost(1), getHost(2), getHost(3)));
+
+    assertThat(formatRemovalBlockers(statuses)).contains("do not answer, on 3 hosts");
+  }
+
+  @Test
+  void membersWithoutAHistoryDelayARemovalOnlyIfAnotherHostKeepsOne() {
+    for (int domain = 1; domain < 4; domain++) {
+      copiesByHost.put(getHost(domain), ReplicaStatus.newBuilder().setServing(true).build());
+    }
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.keySet().removeAll(List.of(getHost(0), getHost(6)));
+    assertThat(formatRemovalBlockers(statuses)).isEmpty();
+
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 4);
+    assertThat(formatRemovalBlockers(createStatuses())).isEmpty();
+
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 0);
+    assertThat(formatRemovalBlockers(createStatuses()))
+        .contains("may be only on 1 hosts: " + getHostName(0));
+  }
+
+  @Test
   void aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap() {
     setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 1, 2, 3);
     Map<Integer, HostStatus> statuses = createStatuses();

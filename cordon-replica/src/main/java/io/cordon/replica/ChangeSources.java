@@ -27,6 +27,10 @@ final class ChangeSources {
    * no source, and the removal of a lost object's hosts must not await it.
    */
   static ReplicaStatus getStatus(ReplicaContext context, Replica copy) {
+    if (!copy.changes.isEnabled()) {
+      // A command takes CHANGE_HISTORY_STATE_UNAVAILABLE for a gap.
+      return ReplicaStatus.getDefaultInstance();
+    }
     int object = copy.role.getObject();
     if (!needsHistory(copy)
         && !(RetirementPolicy.isActive(copy)

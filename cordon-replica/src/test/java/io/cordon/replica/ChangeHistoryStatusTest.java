@@ -86,6 +86,18 @@ class ChangeHistoryStatusTest {
   }
 
   @Test
+  void aHostThatKeepsNoHistoryReportsNoGap() {
+    harness.group.recordsChanges = true;
+    harness.getHost(HOST).getChangeDisk().retentionMs = 0;
+    harness.incrementCounter(0);
+    harness.cluster.runForMs(1_000);
+
+    assertThat(harness.getStatus(HOST).getServing()).isTrue();
+    assertThat(harness.getStatus(HOST).getChangeHistory())
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED);
+  }
+
+  @Test
   void aNewCopyFetchesTheBlocksBeforeAGap() {
     harness.group.recordsChanges = true;
     harness.getHost(HOST).crash();

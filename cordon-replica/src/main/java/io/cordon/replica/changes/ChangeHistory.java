@@ -158,7 +158,8 @@ public final class ChangeHistory {
             context.clusterState.getGlobalState().getDowntimesList());
   }
 
-  private boolean isEnabled() {
+  /** Returns whether {@code change_history_hours} is positive. */
+  public boolean isEnabled() {
     return context.environment.getChangeDisk().getRetentionMs() > 0;
   }
 
