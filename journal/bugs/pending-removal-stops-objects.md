@@ -20,3 +20,5 @@
 **Tests.** In `RemovalDelayTest`, these fail without the fix: `aCrashOfAnotherHolderStopsTheObjectOnlyBriefly`, `aWriteThatNeededTheDepartingHostDelaysTheRemovalUntilOthersHoldIt` and `aReadyObjectThatNeedsTheDepartingHostAgainIsNoLongerReady`.
 
 **Rerun.** With the fix, the tester's script with default timeouts had a longest time without a receipt of 2.1 s, and none of 157 attempts failed. The removal was refused, as it must be.
+
+**A refuted lead.** A model read that a suspended fence keeps the departing domain's storage votes while the removal applies. It does keep them, but `RemovalBudget.recordLoss` deletes them in the commit that applies the removal. `aStorageVoteOfASuspendedFenceDoesNotCountAfterTheRemoval` passes, and fails without that deletion.

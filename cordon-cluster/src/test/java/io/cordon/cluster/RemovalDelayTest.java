@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorChange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -149,6 +152,33 @@ class RemovalDelayTest {
   }
 
   @Test
+  void aStorageVoteOfASuspendedFenceDoesNotCountAfterTheRemoval() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(13, 2).setObjects(2, 4));
+    driver.runFor(5_000);
+    List<Member> members = driver.getMembers(0);
+    List<Member> otherLearners = driver.clusterState.getGroup(0).getCandidatesList();
+    Member endorser = findEndorser();
+    driver.joinFilter = _ -> false;
+    driver.orderBatch(1);
+    submitChange(createRemoval(endorser));
+    voteForBatch(members);
+    driver.runFor(1_500);
+    Batch batch = voteForBatch(List.of(endorser));
+    assertThat(isActive(endorser)).isTrue();
+    driver.joinFilter = _ -> true;
+    driver.runUntil(() -> !isActive(endorser), 1_000);
+
+    driver.addVotes(batch, members);
+    driver.addVotes(batch, otherLearners.subList(0, 1));
+    driver.applyCommit();
+    assertThat(isOrdered(batch)).as("ordered with five holders").isFalse();
+
+    driver.addVotes(batch, otherLearners.subList(1, 2));
+    driver.applyCommit();
+    assertThat(isOrdered(batch)).as("ordered with six holders").isTrue();
+  }
+
+  @Test
   void aRemovalThatExpiresWhileItWaitsIsNotApplied() {
     orderBatchWithTwoLearners();
     submitChange(createRemoval(departing).setExpiryMs(driver.logTimeMs + 2_000));
@@ -166,6 +196,21 @@ class RemovalDelayTest {
     driver.runFor(300);
     driver.joinFilter = learners.subList(0, 2)::contains;
     assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
+  }
+
+  /** Returns an endorser of object 0 that is no standby, in a domain without a copy. */
+  private Member findEndorser() {
+    Roster roster = driver.clusterState.getRoster();
+    List<Integer> domains = new ArrayList<>(roster.getActiveDomains());
+    domains.removeAll(
+        Views.listHolders(driver.clusterState.getGroup(0)).stream()
+            .map(Member::getDomain)
+            .toList());
+    return Member.newBuilder()
+        .setDomain(domains.getFirst())
+        .setHost(roster.getActiveHosts(domains.getFirst()).getLast())
+        .setReplicaId(Endorsements.getEndorserId(0))
+        .build();
   }
 
   private boolean tryOrderBatch(List<Member> otherVoters) {
