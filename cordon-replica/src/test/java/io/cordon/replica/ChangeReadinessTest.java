@@ -20,6 +20,7 @@ class ChangeReadinessTest {
   private final ReplicaHarness harness = new ReplicaHarness(7);
   private final Set<Integer> completeHosts = new HashSet<>(Set.of(0, 1, 2, 3));
   private final Set<Integer> silentHosts = new HashSet<>();
+  private final Set<Integer> hostsWithoutCopy = new HashSet<>();
 
   @BeforeEach
   void restartHost() {
@@ -63,6 +64,27 @@ class ChangeReadinessTest {
     assertThat(pollReadiness(20_000)).isFalse();
   }
 
+  /** A holder that downloads the object's state answers without a report of it. */
+  @Test
+  void answeredRequestsDoNotShortenTheWaitForAMissingReport() {
+    hostsWithoutCopy.addAll(Set.of(4, 5, 6));
+    assertThat(pollReadiness(6_000)).as("ready with four complete holders").isFalse();
+
+    assertThat(pollReadiness(6_000)).isTrue();
+  }
+
+  @Test
+  void holdersThatOmitTheirReportsInTurnCannotProlongTheWait() {
+    boolean isReady = false;
+    for (int turn = 0; turn < 10 && !isReady; turn++) {
+      hostsWithoutCopy.clear();
+      hostsWithoutCopy.addAll(Set.of(turn % 2, 4, 5, 6));
+      isReady = pollReadiness(4_000);
+    }
+
+    assertThat(isReady).isTrue();
+  }
+
   private boolean pollReadiness(long timeoutMs) {
     for (long elapsedMs = 0; elapsedMs < timeoutMs; elapsedMs += CHECK_INTERVAL_MS) {
       if (harness.getReplicas(HOST).findChangeHistoryReason().isEmpty()) {
@@ -88,6 +110,9 @@ class ChangeReadinessTest {
               completeHosts.contains(to)
                   ? ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE
                   : ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING);
+      if (hostsWithoutCopy.contains(to)) {
+        reply.getChangeStatusesBuilder(0).clearCopies();
+      }
       harness.sendMessage(to, HOST, channel, reply.build());
     }
     return false;

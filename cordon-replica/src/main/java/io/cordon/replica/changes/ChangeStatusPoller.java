@@ -29,7 +29,10 @@ final class ChangeStatusPoller {
   /** A request can need a TLS handshake, and all hosts can start together. */
   private static final int MAX_OPEN_REQUESTS = 32;
 
-  /** A holder that has ignored this many requests is faulty, and about to be replaced. */
+  /**
+   * A holder is ignored for an object after this many requests for its missing report. A report
+   * does not reset the count, or hostile holders could omit theirs in turn for ever.
+   */
   private static final int MAX_UNANSWERED_REQUESTS = 4;
 
   /** A holder's disk can be replaced after its report, so a finished history counts this long. */
@@ -37,7 +40,13 @@ final class ChangeStatusPoller {
 
   private static final class Peer {
     final Map<Integer, ReplicaStatus> copiesByObject = new HashMap<>();
-    int requestCount;
+
+    /** The objects whose reports have been missing since the last request or reply. */
+    final BitSet unreportedObjects = new BitSet();
+
+    /** The requests that were sent while the object's report was missing. */
+    final Map<Integer, Integer> requestCountsByObject = new HashMap<>();
+
     long nextRequestMs = Long.MIN_VALUE;
     boolean expectsReply;
     long replyTimeMs;
@@ -75,6 +84,7 @@ final class ChangeStatusPoller {
       peer.expectsReply = false;
       peer.replyTimeMs = context.getNowMs();
       peer.copiesByObject.clear();
+      peer.unreportedObjects.clear();
       status.getCopiesList().stream()
           .limit(context.cluster.getObjectCount())
           .forEach(copy -> peer.copiesByObject.put(copy.getObject(), trimStatus(copy)));
@@ -134,10 +144,13 @@ final class ChangeStatusPoller {
     Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, local));
     boolean lacksAnswer = false;
     for (int host : listPlacedHosts(context, object)) {
-      if (getPeer(host).findStatus(object, context.getNowMs()) instanceof ReplicaStatus copy) {
+      Peer peer = getPeer(host);
+      if (peer.findStatus(object, context.getNowMs()) instanceof ReplicaStatus copy) {
         copiesByHost.put(host, copy);
       } else if (host != context.localHost) {
-        lacksAnswer |= getPeer(host).requestCount <= MAX_UNANSWERED_REQUESTS;
+        peer.unreportedObjects.set(object);
+        lacksAnswer |=
+            peer.requestCountsByObject.getOrDefault(object, 0) <= MAX_UNANSWERED_REQUESTS;
       }
     }
     Roster roster = context.clusterState.getRoster();
@@ -149,7 +162,9 @@ final class ChangeStatusPoller {
 
   private void sendRequest(int host) {
     Peer peer = getPeer(host);
-    peer.requestCount++;
+    peer.unreportedObjects.stream()
+        .forEach(object -> peer.requestCountsByObject.merge(object, 1, Integer::sum));
+    peer.unreportedObjects.clear();
     peer.nextRequestMs = context.getNowMs() + REQUEST_INTERVAL_MS;
     peer.expectsReply = true;
     context.outbox.sendTransfer(host, TransferMessage.newBuilder().setRequestsChangeStatus(true));
