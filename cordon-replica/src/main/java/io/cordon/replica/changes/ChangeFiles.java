@@ -45,6 +45,15 @@ final class ChangeFiles {
   /** A split temporarily takes at most this fraction of the free space. */
   private static final int SPLIT_SPACE_DIVISOR = 4;
 
+  /** The same for an oversized file, whose deletion would lose much of the history. */
+  private static final int OVERSIZED_SPLIT_SPACE_DIVISOR = 2;
+
+  /**
+   * A file above this fraction of the capacity is oversized: the disk has shrunk, or release 0.4.0
+   * wrote it before it knew the capacity.
+   */
+  private static final int OVERSIZED_FILE_DIVISOR = 8;
+
   /** To stay within its capacity, this process has deleted blocks up to {@code evictionTimeMs}. */
   record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
 
@@ -159,7 +168,7 @@ final class ChangeFiles {
   }
 
   /**
-   * Deletes the oldest files, and first splits each mixed one that has older blocks. Writes wait
+   * Deletes the oldest files, and first splits those of {@link #findFileToSplit}. Writes wait
    * meanwhile, so after {@link #MAX_FILE_BYTES} of splits the next maintenance continues, unless
    * the files have grown by a sixteenth of the capacity since their smallest size above it.
    */
@@ -170,10 +179,9 @@ final class ChangeFiles {
       minExcessiveBytes = Math.min(minExcessiveBytes, countLoadedBytes());
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       ChangeFile oldest = files.getFirst();
-      if (mixedFiles.findOlderFile(store, files, oldest, 2 * maxPartBytes)
-          instanceof ChangeFile mixed) {
+      if (findFileToSplit(store, oldest, 2 * maxPartBytes) instanceof ChangeFile file) {
         if (splitBytes < MAX_FILE_BYTES) {
-          splitBytes += trySplitFile(store, mixed, maxPartBytes) ? mixed.getByteCount() : 0;
+          splitBytes += trySplitFile(store, file, maxPartBytes) ? file.getByteCount() : 0;
           continue;
         } else if (countLoadedBytes() - minExcessiveBytes <= capacityBytes / MIN_FILE_COUNT) {
           return;
@@ -189,11 +197,31 @@ final class ChangeFiles {
     minExcessiveBytes = Long.MAX_VALUE;
   }
 
+  /**
+   * Returns a mixed file with older blocks than {@code nextDeleted}, or else {@code nextDeleted} if
+   * its deletion would leave over an eighth of the capacity unused.
+   */
+  private @Nullable ChangeFile findFileToSplit(
+      StoreFiles store, ChangeFile nextDeleted, long minFileBytes) {
+    if (mixedFiles.findOlderFile(store, files, nextDeleted, minFileBytes)
+        instanceof ChangeFile mixed) {
+      return mixed;
+    }
+    long unusedBytes = capacityBytes - (countLoadedBytes() - nextDeleted.getByteCount());
+    return isOversized(unusedBytes) && !mixedFiles.isExcluded(nextDeleted) ? nextDeleted : null;
+  }
+
+  private boolean isOversized(long byteCount) {
+    return byteCount > capacityBytes / OVERSIZED_FILE_DIVISOR;
+  }
+
   /** The file is deleted only when its parts are durable, so a crash can at most duplicate it. */
   private boolean trySplitFile(StoreFiles store, ChangeFile file, long maxPartBytes) {
     try {
       long usableBytes = disk.getUsableBytes();
-      if (file.getByteCount() > usableBytes / SPLIT_SPACE_DIVISOR) {
+      int divisor =
+          isOversized(file.getByteCount()) ? OVERSIZED_SPLIT_SPACE_DIVISOR : SPLIT_SPACE_DIVISOR;
+      if (file.getByteCount() > usableBytes / divisor) {
         throw new IOException("the disk has only " + usableBytes + " free bytes");
       }
       List<String> partNames = MixedFiles.writeParts(store, file, maxPartBytes);

@@ -37,9 +37,7 @@ final class MixedFiles {
     ChangeFile oldest = null;
     long oldestTimeMs = nextDeleted.getNewestTimeMs();
     for (ChangeFile file : listMixedFiles(files)) {
-      if (!file.equals(nextDeleted)
-          && file.getByteCount() > minFileBytes
-          && !excludedNames.contains(file.getName())) {
+      if (!file.equals(nextDeleted) && file.getByteCount() > minFileBytes && !isExcluded(file)) {
         long timeMs =
             oldestTimesMsByName.computeIfAbsent(file.getName(), _ -> readOldestTimeMs(store, file));
         if (timeMs < oldestTimeMs) {
@@ -59,6 +57,10 @@ final class MixedFiles {
   /** Prevents a split of {@code file}, which is a part or has failed, so that the splits end. */
   void excludeFile(ChangeFile file) {
     excludedNames.add(file.getName());
+  }
+
+  boolean isExcluded(ChangeFile file) {
+    return excludedNames.contains(file.getName());
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The classes of release 0.4.0 wrote the 70 KB of {@code mixed-changes-0.4.0.zip}. Write n, of 50,
@@ -116,6 +117,33 @@ class MixedFilesTest {
 
     assertThat(usage.exceedsCapacity()).isFalse();
     assertThat(usage.evictionTimeMs()).isBetween(6_700L, 7_000L);
+  }
+
+  /** A new disk of 0.4.0 knew no capacity yet, and wrote the whole history to its first file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileWithMostOfTheHistoryLosesOnlyItsOldestBlocks(boolean hasAdjacentRuns)
+      throws IOException {
+    SimulatedChangeDisk disk = new SimulatedChangeDisk();
+    ChangeFile file = new ChangeFile(0, Map.of());
+    for (int index = 0; index < BLOCK_COUNT / 10; index++) {
+      int end = BLOCK_COUNT - 10 * (hasAdjacentRuns ? index : 2 * index % (BLOCK_COUNT / 10));
+      RunBuffer buffer = new RunBuffer();
+      for (TestChain chain : CHAINS) {
+        for (ChangeBlock block : chain.getBlocks().subList(end - 10, end)) {
+          buffer.addBlock(new EncodedBlock(block), /* executed= */ true);
+        }
+      }
+      file.appendRuns(disk.openFiles(), buffer.listRuns(true));
+    }
+    disk.capacityBytes = file.getByteCount() - 1;
+    disk.files.setCapacityBytes(4 * disk.capacityBytes);
+    ChangeFiles files = new ChangeFiles(disk);
+
+    long evictionTimeMs = files.maintainFiles(LOG_TIME_MS, 0).evictionTimeMs();
+
+    assertThat(evictionTimeMs).isBetween(1L, LOG_TIME_MS / 8);
+    assertHasBlocksAfter(files, evictionTimeMs);
   }
 
   @Test
