@@ -175,7 +175,7 @@ A model that wrote none of these changes read every changed test, fixture, check
 |---|---|
 | `OperationsIT` no longer submitted a change from `--assume-uncaptured` | `aFrozenObjectNeedsAnAssumptionWhileTwoDomainsAreSilent` now submits it and reads the write back. It passed on real processes. It kills two hosts, so only the other two tests assert that nobody is sanctioned. |
 | `bin/attack-matrix` ran `corrupt-snapshot` without learners at every size | It now does so only where every domain would have a copy. With 40 domains the learners stay; that was not run. With 10 domains, only `mixed` corrupts history items for learners. |
-| The extended seeds lost their large requests | **Not restored.** No seed reaches `BATCH_FULL`, or has several large states. `SequentialReplay` needs the batch's budget first. Seeds 1 to 10,000 are unchanged. |
+| The extended seeds lost their large requests | Restored later for one object, with [bounds on the batch's budget](extended-seeds.md#full-batches). No seed has several large states. Seeds 1 to 10,000 are unchanged. |
 
 | change | verdict |
 |---|---|
@@ -258,3 +258,29 @@ These bugs had no row in the known issues at 9c60f6a0, and neither had the last 
 - [Growth](bugs/receipt-after-readmissions.md) makes genuine receipts fail `verify`.
 - A host that catches up can lose its members.
 - One liar of a captured group [was not excluded](release-checks.md#the-attack-matrix) in 40 domains, and that run has not been repeated.
+
+The known issues now list all of these.
+
+## From 9c60f6a0 on
+
+Models that wrote none of these changes read them, and ran none.
+
+| change | verdict |
+|---|---|
+| `SequentialReplay` accepts `BATCH_FULL` between two bounds | Looser: it accepted an early one after about 400 small requests. **Restored:** a run without large requests now fails on any. |
+| `BackupWithoutValidatorTest`'s expected failure became a test of the submitter's wait | A narrower claim. The rest is a new expected failure and a known issue. |
+| `InitHostTest` skips four tests where a copy leaves no access time; `OperationsIT` passes `--first-start` | Looser on such file systems, where the product now refuses. Only `InitHostTest` covers the implied first start. |
+| `RetentionChangeTest` | As strict, for another requirement: the fix refuses the time |
+| `OperationsIT`'s real exhaustion, `ExpectedFailureExtension`, `ServiceHostIndependenceTest`, `ChangeHistoryCheckTest` up to 793e528c, and all others up to there | As strict or stricter |
+
+### The fixes that were left to try
+
+| issue | result |
+|---|---|
+| A cached result of an earlier release | Both were prototyped, and reproduced 6 of 12 signed headers. [Not landed.](bugs/replay-after-upgrade.md) |
+| A copied key under `noatime` | Fixed for file systems that hide a copy. `O_NOATIME` and snapshots remain. |
+| A pipe's reader fails late | The second cursor file was built. It [broke the piped consumers of 0.4.0](bugs/piped-changefeed.md), and was not landed. |
+| Slow holders; mixed change files; the retention under 0.4.0 | Fixed |
+| A stale backup | Narrowed by a wait. A confirmation needs a new field in the hosts' status. |
+| A later build of the JDK | Two real differences are patched. **Left to try:** the service version names the JDK's image, or the release archive contains the runtime. |
+| Keys and `epochs.json` of earlier epochs | Not attempted: both need a change of the protocol |

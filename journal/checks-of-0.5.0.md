@@ -39,6 +39,30 @@ The same comparison at 9fd21854, after the changes of admission, again without a
 | Managers' CPU time a request, ms | 11.3; 10.5; 11.4 | 11.1; 11.2; 11.7 |
 | CPU time that the host withheld, s | 504; 473; 102 | 604; 306; 1 |
 
+And at 9c60f6a0, with a full read-back:
+
+| | 489c700d (0.4.0) | 9c60f6a0 |
+|---|---|---|
+| Failed requests of 120,000 | No result within the run's limit of 220 s; 14; 0 | 936; 7; 0 |
+| Median latency, ms | -; 1,612; 1,040 | 1,736; 1,481; 590 |
+| Managers' CPU time a request, ms | -; 10.6; 11.1 | 10.4; 11.3; 11.8 |
+| CPU time that the host withheld, s | 2,426; 757; 173 | 1,294; 352; 1 |
+
+## 400 machines
+
+Two trials of `loss-and-lie` with 10 million prescriptions, on the same machines. The build was 9fa19a10 with the change of 1f30db01, so it has the limits of the page caches and the corrections of shedding and catching up. Other tenants took about 7% of the processor time. Every write read back, with no violation and no sanction of a correct host.
+
+| | first | second |
+|---|---|---|
+| Failed requests of 1.1 million | None | None |
+| Latency before the faults: median; p99, ms | 326; 595 | 445; 815 |
+| Lost domain: replaced; copies restored, s | 3.99; 10.7 | 3.99; 19.0 |
+| Liar replaced, s | 0.14 | 0.18 |
+| Median latency in the last 5 s, which end 15 s after the exclusion, ms | 645 | 561 |
+| Managers' CPU time a request, ms; largest resident memory, MiB | 5.6; 882 | 5.6; 968 |
+
+In both, the latency rose and the rounds slowed after the exclusion, until the load ended. That was not examined.
+
 ## The simulator's counts
 
 From the `*CostTest`s, with a print statement added.
@@ -85,6 +109,11 @@ The counts of `RequestCostTest` were the same at f5ce0e1b. Deferring redundant c
 | The fixes of jars | 5b557cb8 | 91 expressions across an upgrade from 0.4.0; 11 kills of service processes | 1 regression |
 | The fixes of the change history, the reserve and key markers | 5b557cb8 | Upgrades from 0.3.0 and 0.4.0, with restores | 2 gaps |
 | The fixes of overload | 5b557cb8 | Link delays, bursts and pauses, without a history checker | 1 regression, and 1 unconfirmed |
+| Recorded histories | 9c60f6a0 | Eleven runs with 12 to 14 domains, up to four of them hostile: 209,730 receipts, 450 faults and 65 operator changes, with full read-backs of the keys and the feed; no violation. The checker found 34 of 34 planted errors. It did not time the promises on latency. | None; 4 leads, which were all bugs |
+| The README and all 15 sections of the runbook, from the release archive | 9c60f6a0 | Without systemd, Ansible or a token; upgrades and backups of all four releases | 5 minor, and 2 leads that are open bugs |
+| The fixes after 5b557cb8; the feed, index and archive | 9c60f6a0 | Seven of the fixes were only read | 3 |
+| The fixes of waits, mixed files, `change submit`, `--until` and `init-host` | 328e49be | The audits of gaps and `drain` were only read | 2 gaps |
+| The fixes of catching up, readiness, shedding and the caches | 793e528c | 67 MB of state a host; shaped links; no stalled candidate | None |
 
 ## Scripts, seeds and scenarios
 

@@ -65,11 +65,12 @@ core then needed 3 to 5 s for a request *before* the burst, so no build could pa
 last run, the median to a receipt was 3,443 ms against a limit of 2,500, and two seconds had no receipt; no request failed
 from 3 s after the burst. The simulator's test meets these conditions, so there is no expected failure. Left to try:
 
-- Run both scenarios on an idle machine.
 - A backlog's refusals do not mark the `AdmissionQueue` as overloaded, so it can keep the large window of a busy host.
   Use the overload's window for calls with `ADMISSION_DURING_OVERLOAD`.
 - In the traces, saturated hosts began the burst with the window of an idle one, about 500 credits for each object,
-  because their batches had been small. Removing that exemption failed alone, but was not tried with this fix.
+  because their batches had been small.
+
+Both scenarios later ran on twelve otherwise idle machines of eight cores, and failed 11 of 24 runs at 9c60f6a0. With the corrections below they failed 15 of 36. In those that were read, hosts admitted about 3,500 requests in the burst's first second, and a second without a receipt followed. Two more attempts each ran `overload-half-burst` twelve times, beside 11 failures of 24 without them. Ending the exemption for small batches once 64 calls wait failed 5 runs, and removing it failed 3. Neither difference is significant, and the exemption protects the main job's hot objects, so neither was kept.
 
 **Test.** `OverloadTest.requestsThatArriveFasterThanHostsReadThemEndQuickly` has the scenario's conditions in the
 simulator. Without the fix, its median to a failure is 5,011 ms. `ConnectionBacklogTest` covers pauses and clocks.

@@ -20,7 +20,7 @@ public final class GroupCache {
   /** Reusing a slab evicts all its groups, so a smaller ring would evict busy ones too. */
   private static final int MIN_SLAB_COUNT = 4;
 
-  /** The ring holds about twice the states' current groups. */
+  /** A group has 67 bytes for each page, so the ring holds several times the current groups. */
   private static final int STATE_BYTES_PER_RING_BYTE = 3;
 
   /** The mean group has about 200 bytes, so the index is at most two thirds full. */
