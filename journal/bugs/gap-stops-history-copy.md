@@ -45,3 +45,18 @@
 **Test.** In `ChangeHistoryCheckTest`, these failed without the fix: `aRemovalOfAFormerHolderThatAnswersAwaitsTheEndOfAGap`, `aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap`, `aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete`, `aRemovalAwaitsSilentMembersIfOnlyTheRemovedHostReportsTheObject` and `membersWithoutAHistoryDelayARemovalOnlyIfAnotherHostKeepsOne`. So did `ChangeHistoryStatusTest.aHostThatKeepsNoHistoryReportsNoGap`.
 
 **Cost.** While an object has a gap that no host can fill, the removal or key rotation of a running host needs `--allow-loss` for it too.
+
+## Open: `wait`, `drain` and readiness pass as soon as the only source of a gap answers
+
+**Found by** a model, reading, and reproduced on simulated hosts, not on real ones. A second after the source returns, a holder still reports the gap, which `ChangeHistoryWait` counts as finished. It is complete within 25 s. Operators who erase the source's disk meanwhile lose those changes. `ChangeHistoryStatusTest.aGapIsAwaitedWhenItsOnlySourceHasReturned` is the expected failure.
+
+No fix was built. These were rejected by argument:
+
+| option | result of the argument |
+|---|---|
+| Await the end of the gap, as removals do | After a restore from an archive, no rolling restart would work for `change_history_hours` |
+| Report copying until every host that is not down has denied the gap | A hostile host could withhold its denial. Without f + 1 complete domains, commands ignore no holder. |
+| Limit that to a minute after a host's return | Several gaps take longer, and a host that restarts repeatedly renews it |
+| Delay the command while a gap exists | It only shortens the window |
+
+A fix needs a status field for the hosts that have denied each gap, so that a command can name the others.

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ChangeReply;
 import io.cordon.replica.proto.TransferMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -243,6 +248,31 @@ class ChangeHistoryStatusTest {
     copyHistoryWithGaps(/* hasSilentHost= */ false, createGapFilter(100, sequences));
 
     assertThat(sequences).contains(64L, 101L).as("copied sequences").contains(65L, 99L);
+  }
+
+  /** {@code wait}, {@code drain} and readiness apply {@link ChangeHistoryWait} to this status. */
+  @Test
+  @ExpectedFailure(
+      reason = "A gap that a host can fill has the status of one that all hosts deny",
+      messagePattern = "(?s).*awaited hosts.*")
+  void aGapIsAwaitedWhenItsOnlySourceHasReturned() {
+    SimulatedNetwork.Filter gapFilter = createGapFilter(100, new TreeSet<>());
+    // Only host 1 has block 100.
+    copyHistoryWithGaps(
+        /* hasSilentHost= */ true,
+        (from, to, channel, frame) ->
+            from == 1 || gapFilter.acceptMessage(from, to, channel, frame));
+    harness.cluster.getNetwork().removeFilter(silentHostFilter);
+    harness.cluster.runForMs(1_000);
+    ReplicaStatus status = harness.getStatus(HOST);
+    harness.waitUntil(this::isHistoryComplete, 25_000);
+
+    if (status.getChangeHistory() != ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE) {
+      Roster roster = TestCluster.newBuilder().setDomains(4, 1).build().getRoster();
+      assertThat(new ChangeHistoryWait().listAwaitedHosts(roster, 0, Map.of(HOST, status), 0))
+          .as("awaited hosts")
+          .containsExactly(HOST);
+    }
   }
 
   /** Writes 140 blocks, and lets a new copy finish its first pass over them. */
