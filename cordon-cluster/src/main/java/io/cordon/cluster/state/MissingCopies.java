@@ -43,6 +43,12 @@ public record MissingCopies(
     return listIncompleteViews(unavailableHosts, rankings);
   }
 
+  /** Returns whether a missing copy is being built, or an available host has capacity for it. */
+  public boolean canBuildCopy() {
+    BitSet freeDomains = findFreeDomains(findUnavailableHosts());
+    return views.stream().anyMatch(view -> awaitsCopy(view, freeDomains));
+  }
+
   public boolean hasCopyInDomain(View view, int domain) {
     return listHolderHosts(view).stream().anyMatch(host -> roster.getDomainOf(host) == domain);
   }

@@ -1,11 +1,45 @@
 package io.cordon.operations.status;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cordon.client.VerifiedState;
+import io.cordon.cluster.state.MissingCopies;
+import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Decides from a {@link StatusReport} whether a cluster has recovered from a restart or fault. */
-record HealthCheck(JsonNode report, List<String> ignoredHosts) {
+/**
+ * Decides from a {@link StatusReport} whether a cluster has recovered from a restart or fault.
+ *
+ * @param canBuildCopy the result of {@link MissingCopies#canBuildCopy}
+ * @param requiredCopyCount f + 2, below which an object raises an alert
+ */
+record HealthCheck(
+    JsonNode report, List<String> ignoredHosts, boolean canBuildCopy, int requiredCopyCount) {
+  static HealthCheck createCheck(
+      Parameters parameters, VerifiedState state, JsonNode report, List<String> ignoredHosts) {
+    List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
+    return new HealthCheck(
+        report,
+        ignoredHosts,
+        new MissingCopies(parameters, state.getRoster(), state.getGlobalState(), views)
+            .canBuildCopy(),
+        Endorsements.getRequiredDomainCount(state.getRoster()));
+  }
+
+  /** Describes the missing copies that {@link #listProblems} omits for lack of capacity. */
+  List<String> listWarnings() {
+    List<JsonNode> groups =
+        report.path("groups").valueStream().filter(this::lacksOnlyCapacity).toList();
+    return groups.isEmpty()
+        ? List.of()
+        : List.of(
+            "%d objects, such as object %d, have fewer copies than their copy_count, because no available host has capacity for them"
+                .formatted(groups.size(), groups.getFirst().path("object").asInt()));
+  }
+
   List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     report.path("problems").forEach(problem -> problems.add(problem.asText()));
@@ -50,7 +84,7 @@ record HealthCheck(JsonNode report, List<String> ignoredHosts) {
                         && !isIgnored(learner.path("host").asText()));
     if (hasIncompleteLearner
         || memberCount < Math.min(replicaCount, completeCount)
-        || completeCount + toleratedCount < copyCount) {
+        || (completeCount + toleratedCount < copyCount && !lacksOnlyCapacity(group))) {
       problems.add(
           "object %d has %d of %d members and %d of %d complete copies%s"
               .formatted(
@@ -61,6 +95,18 @@ record HealthCheck(JsonNode report, List<String> ignoredHosts) {
                   copyCount,
                   hasIncompleteLearner ? ", and an incomplete learner" : ""));
     }
+  }
+
+  /**
+   * A member can use a host's last slot, and a required copy evicts a learner, so both are awaited.
+   */
+  private boolean lacksOnlyCapacity(JsonNode group) {
+    int completeCount = group.path("complete_copy_count").asInt();
+    int copyCount = group.path("copy_count").asInt();
+    return !canBuildCopy
+        && completeCount < copyCount
+        && group.path("members").size() >= group.path("target_replica_count").asInt()
+        && (completeCount >= requiredCopyCount || copyCount < requiredCopyCount);
   }
 
   private boolean isIgnored(String hostName) {

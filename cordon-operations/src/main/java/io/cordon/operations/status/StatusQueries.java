@@ -20,6 +20,8 @@ public record StatusQueries(CordonClient client) {
   private static final long QUERY_TIMEOUT_MS = 10_000;
   private static final long POLL_INTERVAL_MS = 1_000;
 
+  private record Health(List<String> problems, List<String> warnings) {}
+
   /**
    * The report is successful if the cluster serves. {@code object} selects one object's replicas.
    */
@@ -57,20 +59,22 @@ public record StatusQueries(CordonClient client) {
       throws InterruptedException {
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
-    List<String> problems = fetchProblems(history, ignoredHosts, timeoutMs);
-    while (!problems.isEmpty() && System.nanoTime() - endNs < 0) {
+    Health health = fetchHealth(history, ignoredHosts, timeoutMs);
+    while (!health.problems.isEmpty() && System.nanoTime() - endNs < 0) {
       Thread.sleep(POLL_INTERVAL_MS);
-      problems = fetchProblems(history, ignoredHosts, timeoutMs);
+      health = fetchHealth(history, ignoredHosts, timeoutMs);
     }
-    return new Report(
-        Json.createObject()
-            .put("healthy", problems.isEmpty())
-            .set("problems", Json.convertToTree(problems)),
-        problems.isEmpty() ? List.of("The cluster is healthy.") : problems,
-        problems.isEmpty());
+    boolean isHealthy = health.problems.isEmpty();
+    ObjectNode report = Json.createObject().put("healthy", isHealthy);
+    report.set("problems", Json.convertToTree(health.problems));
+    report.set("warnings", Json.convertToTree(health.warnings));
+    List<String> lines =
+        new ArrayList<>(isHealthy ? List.of("The cluster is healthy.") : health.problems);
+    health.warnings.forEach(warning -> lines.add("Warning: " + warning));
+    return new Report(report, lines, isHealthy);
   }
 
-  private List<String> fetchProblems(
+  private Health fetchHealth(
       ChangeHistoryCheck history, List<String> ignoredHosts, long timeoutMs) {
     try {
       long queryTimeoutMs = Math.min(timeoutMs, QUERY_TIMEOUT_MS);
@@ -81,15 +85,17 @@ public record StatusQueries(CordonClient client) {
       ObjectNode report =
           new StatusReport(client.getCluster(), state, statuses)
               .buildReport("", nowMs, /* selectedObject= */ null);
-      List<String> problems = new ArrayList<>(new HealthCheck(report, ignoredHosts).listProblems());
+      HealthCheck check =
+          HealthCheck.createCheck(client.getCluster().getParameters(), state, report, ignoredHosts);
+      List<String> problems = new ArrayList<>(check.listProblems());
       List<Integer> ignored =
           ignoredHosts.stream()
               .flatMap(name -> state.getRoster().findHost(name).stream().boxed())
               .toList();
       problems.addAll(history.listBlockers(state.getRoster(), statuses, ignored::contains));
-      return problems;
+      return new Health(problems, check.listWarnings());
     } catch (IOException e) {
-      return List.of(String.valueOf(e.getMessage()));
+      return new Health(List.of(String.valueOf(e.getMessage())), List.of());
     }
   }
 }

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.gateway.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthCheckTest {
   private final ObjectNode report =
@@ -74,7 +76,26 @@ class HealthCheckTest {
     assertThat(listProblems()).singleElement().asString().contains("1 of 2 members");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3, 7, true", "1, 2, 7, false", "4, 3, 7, false", "1, 1, 2, true"})
+  void fullHostsExcuseNeitherAMemberNorARequiredCopy(
+      int replicaCount, int completeCount, int copyCount, boolean isHealthy) {
+    ObjectNode group = report.withObject("/groups/0");
+    group.put("target_replica_count", replicaCount).put("copy_count", copyCount);
+    group.put("complete_copy_count", completeCount);
+    while (group.withArray("members").size() < Math.min(replicaCount, completeCount)) {
+      group.withArray("members").addObject();
+    }
+    HealthCheck check =
+        new HealthCheck(report, List.of(), /* canBuildCopy= */ false, /* requiredCopyCount= */ 3);
+
+    assertThat(check.listProblems()).hasSize(isHealthy ? 0 : 1);
+    assertThat(check.listWarnings()).hasSize(isHealthy ? 1 : 0);
+  }
+
   private List<String> listProblems(String... ignoredHosts) {
-    return new HealthCheck(report, List.of(ignoredHosts)).listProblems();
+    return new HealthCheck(
+            report, List.of(ignoredHosts), /* canBuildCopy= */ true, /* requiredCopyCount= */ 3)
+        .listProblems();
   }
 }

@@ -13,6 +13,8 @@ import io.cordon.protocol.proto.ObjectLearners;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The report of one object with a copy count of 3, and members on hosts 0, 2 and 4. */
 class LearnerStatusTest {
@@ -21,7 +23,9 @@ class LearnerStatusTest {
     JsonNode report = buildReport(ObjectLearners.newBuilder().setTargetReplicaCount(4));
 
     assertThat(report.path("copies_complete").asBoolean()).isFalse();
-    assertThat(new HealthCheck(report, List.of()).listProblems())
+    assertThat(
+            new HealthCheck(report, List.of(), /* canBuildCopy= */ true, /* requiredCopyCount= */ 3)
+                .listProblems())
         .anyMatch(problem -> problem.endsWith("3 of 4 complete copies"));
   }
 
@@ -40,6 +44,32 @@ class LearnerStatusTest {
 
     assertThat(report.path("problems").valueStream().map(JsonNode::asText))
         .anyMatch(problem -> problem.startsWith("object 0 refuses requests until 2 domains"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void aMissingLearnerIsAProblemOnlyIfAHostHasCapacityForIt(int capacity, int expectedCount)
+      throws InvalidMessageException {
+    TestCluster cluster =
+        TestCluster.newBuilder()
+            .setDomains(4, 1)
+            .setObjects(1, 3)
+            .setCapacity(capacity)
+            .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(4).build())
+            .build();
+    ScriptedAuthority authority = new ScriptedAuthority(cluster);
+    VerifiedState state =
+        VerifiedState.verifyState(cluster.getIdentity(), null, true, authority.certifyState(1));
+    JsonNode report =
+        new StatusReport(cluster.getIdentity(), state, Map.of())
+            .buildReport("", /* nowMs= */ 1, /* selectedObject= */ null);
+    HealthCheck check =
+        HealthCheck.createCheck(cluster.getIdentity().getParameters(), state, report, List.of());
+
+    assertThat(check.listProblems())
+        .filteredOn(problem -> problem.endsWith("3 of 4 complete copies"))
+        .hasSize(expectedCount);
+    assertThat(check.listWarnings()).hasSize(1 - expectedCount);
   }
 
   private static JsonNode buildReport(ObjectLearners.Builder learners)
