@@ -8,6 +8,6 @@
 
 **Fix.** It splits that file if its deletion would leave over an eighth of the capacity unused. The rule uses the size alone: copied runs can extend the span of the executed ones, so that the file does not appear mixed, and a disk that has shrunk has oversized files of any release. Such a split may take half of the free space instead of a quarter, because a file of nearly the whole capacity exceeds a quarter even on an otherwise empty disk.
 
-**Test.** Both cases of `MixedFilesTest.aFileWithMostOfTheHistoryLosesOnlyItsOldestBlocks` lost every block without the fix.
+**Test.** Both cases of `MixedFilesTest.aFileWithMostOfTheHistoryLosesOnlyItsOldestBlocks` lost every block without the fix. With it, the finder's script passed in one run: all four hosts kept over 31 MiB.
 
 **Cost.** The split can briefly take the disk below its reserve. A file above half of the free space is still deleted whole, with a warning.
