@@ -8,7 +8,7 @@ After the upgrade in place every replay differed, so the object stopped, and `re
 **Fix.** The process that replays 0.4.0 patches `Throwable` and `StackWalker`. `LegacyFrames` gives each of Cordon's frames its method and line in 0.4.0, or omits it. The JDK's frames stay as they are.
 The JVM records 8 further frames, so that a truncated trace has its 1,024. New heights run in other processes, which are unchanged.
 
-**Test.** `LegacyTraceTest` has the checksums of what the real 0.4.0 showed to one jar, in 19 cases under containment versions 1 and 2, and 16 under version 0. It fails if an edit adds a frame to a call of a jar, or renumbers a lambda.
+**Test.** `LegacyTraceTest` has the checksums of what the real 0.4.0 showed to one jar, in 23 cases under containment versions 1 and 2, and 20 under version 0. It fails if an edit adds a frame to a call of a jar, or renumbers a lambda.
 A serialized exception was compared once, byte for byte. The finder's four managers now upgrade, and their archive restores.
 
 **A wrong guess.** The first table had rows for the frames of `RemoteContext`. A failed operation of the context always rejects its request, so no result has them.
@@ -24,10 +24,22 @@ It named the JDK's null field, and in a replay it named Cordon's hook. The repla
 Their process has no patch of the JDK. We added none, because that disables the class data archive, which can change the order in which reflection lists methods.
 Instead, `LegacyTraceCalls` wraps the jar's own calls of `getStackTrace` and `printStackTrace`, and replaces the frames below the jar by those of 0.3.0, or under containment version 0 by those of 0.2.0. Four managers of each release that had stored a trace upgraded. Before the fix, the object of 0.2.0 refused requests.
 
+## Two regressions of these fixes
+
+A second model found both at f74fe573.
+
+- A walk with `DROP_METHOD_INFO`, which `SecurityManager.getClassContext` also uses, threw in a replay of 0.4.0 and stopped the object. The translation asked each frame for its method.
+  It now keeps those of Cordon's frames whose classes a second, translated walk shows (the cases `classes` and `context`).
+- When an overridden `getStackTrace` returned null under 0.3.0, the message of the `NullPointerException` named the translating method.
+  A throwable's trace is now translated before the call, so the result comes from the jar's own call (the case `null`).
+
 ## What remains
 
 - In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
 - Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
 - An update of the JDK changes the lines of its frames, as it did under 0.4.0.
 - Up to 0.3.0: a `StackWalker` (an expected failure), a trace that is read by reflection, by serialization or inside the JDK, and Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`.
+- Up to 0.3.0: a trace that is read through a method reference, such as `Throwable::getStackTrace` or `e::printStackTrace` (an expected failure; the second model saw four managers stop the object).
+  We did not try `ReferenceBridges`: its methods are metered and appear in traces and in reflection, so they could change replays that agree today.
+- In a replay of 0.4.0, the spliterator of a walk has other characteristics. Up to 0.3.0, the message differs if a subclass of `Thread` returns a null trace to a call of `Thread.getStackTrace`.
 - Under containment version 0: the traces of 0.3.0, whose heights do not differ from those of 0.2.0, and those of a constructor up to 0.3.0.

@@ -50,6 +50,10 @@ class LegacyTraceTest {
       class       | 0ff5013b | e4f079b3 | 555525a3
       hash        | fc6ac032 | 7e8a0eba | db1c657d
       character   | e9d82d93 | 160c9e2f | b2aab937
+      classes     | ee607d52 | a5885413 | 4f7beaf6
+      context     | bb7c2f01 | 075c3868 | 5f1319d2
+      null        | 6ee0f588 | 6ee0f588 | 6ee0f588
+      reference   | f8a1f2f4 | 94604e54 | b4866f11
       """;
 
   private static final ServiceContext CONSTANT_CONTEXT =
@@ -84,6 +88,7 @@ class LegacyTraceTest {
     assertChecksum(service, "initializer", "e088efbf");
     assertChecksum(service, "superclass", "49e9d607");
     assertChecksum(service, "deep", "9eb3de19");
+    assertChecksum(service, "null", "6ee0f588");
   }
 
   @Test
@@ -93,6 +98,15 @@ class LegacyTraceTest {
   void aStackWalkerShowsTheFramesOfRelease03() throws IOException {
     assertChecksum(
         loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3), "walker", "8cb88e98");
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "LegacyTraceCalls wraps no method reference",
+      messagePattern = "(?s)checksum of the result of reference.*CallHandler")
+  void aMethodReferenceShowsTheFramesOfRelease03() throws IOException {
+    assertChecksum(
+        loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3), "reference", "cbe1618e");
   }
 
   @Test

@@ -3,13 +3,16 @@ package io.cordon.manager.containment;
 import io.cordon.manager.jdkhooks.TraceHooks;
 import java.lang.StackWalker.StackFrame;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives Cordon's frames the methods and line numbers of release 0.4.0, whose jars could store them.
@@ -94,8 +97,9 @@ public final class LegacyFrames implements TraceHooks.Translator {
       JdkInternals.findVarHandle(StackTraceElement.class, "methodName", String.class);
   private final VarHandle lineNumberField =
       JdkInternals.findVarHandle(StackTraceElement.class, "lineNumber", int.class);
+  private final Class<?> methodFrameClass = Class.forName("java.lang.StackFrameInfo");
   private final VarHandle frameNameField =
-      JdkInternals.findVarHandle(Class.forName("java.lang.StackFrameInfo"), "name", String.class);
+      JdkInternals.findVarHandle(methodFrameClass, "name", String.class);
 
   private LegacyFrames() throws ClassNotFoundException {}
 
@@ -105,6 +109,7 @@ public final class LegacyFrames implements TraceHooks.Translator {
     // A class whose initializer overflowed a jar's stack would stay unusable.
     var _ = new Exception().getStackTrace();
     StackWalker.getInstance().forEach(_ -> {});
+    StackWalker.getInstance(StackWalker.Option.DROP_METHOD_INFO).forEach(_ -> {});
   }
 
   @Override
@@ -122,10 +127,14 @@ public final class LegacyFrames implements TraceHooks.Translator {
   @Override
   public Stream<StackFrame> translateWalk(Stream<StackFrame> frames) {
     Set<String> innerMethods = new HashSet<>();
+    ClassFrameFilter classFrameFilter = new ClassFrameFilter();
     return frames.filter(
         frame -> {
           if (!frame.getClassName().startsWith(PACKAGE_PREFIX)) {
             return true;
+          }
+          if (!methodFrameClass.isInstance(frame)) {
+            return classFrameFilter.acceptClass(frame.getClassName());
           }
           // The frame caches this element, and reads its line number from it.
           StackTraceElement element = frame.toStackTraceElement();
@@ -133,6 +142,35 @@ public final class LegacyFrames implements TraceHooks.Translator {
           frameNameField.set(frame, element.getMethodName());
           return isVisible;
         });
+  }
+
+  /**
+   * Filters Cordon's frames in one walk with {@code DROP_METHOD_INFO}. No rule can match a frame
+   * without a method, so it compares their classes with those of a second, translated walk.
+   */
+  private static final class ClassFrameFilter {
+    private @Nullable Deque<String> remainingClassNames;
+
+    boolean acceptClass(String className) {
+      if (remainingClassNames == null) {
+        remainingClassNames = StackWalker.getInstance().walk(ClassFrameFilter::listOuterClassNames);
+      }
+      if (className.equals(remainingClassNames.peek())) {
+        remainingClassNames.remove();
+        return true;
+      }
+      // The second walk omits hidden classes, whose names contain a slash.
+      return className.contains("/");
+    }
+
+    /** Skips the frames above the first walk, which include this filter's. */
+    private static Deque<String> listOuterClassNames(Stream<StackFrame> frames) {
+      return frames
+          .map(StackFrame::getClassName)
+          .dropWhile(name -> !name.equals(StackWalker.class.getName()))
+          .filter(name -> name.startsWith(PACKAGE_PREFIX))
+          .collect(Collectors.toCollection(ArrayDeque::new));
+    }
   }
 
   /** Modifies {@code frame}, and returns false if release 0.4.0 had no such frame. */

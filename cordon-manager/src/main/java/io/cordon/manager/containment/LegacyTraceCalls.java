@@ -33,6 +33,10 @@ public final class LegacyTraceCalls {
   private static final String REQUEST_ENTRY =
       PACKAGE_PREFIX + "MeteredService.lambda$executeRequest$0";
   private static final ClassDesc OWNER = ClassDesc.of(LegacyTraceCalls.class.getName());
+  private static final MethodTypeDesc TAKES_OBJECT =
+      MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)V");
+  private static final Set<String> THREAD_OWNERS =
+      Set.of("java/lang/Thread", "java/lang/management/ThreadInfo");
 
   private LegacyTraceCalls() {}
 
@@ -74,14 +78,16 @@ public final class LegacyTraceCalls {
     }
     if (method.equals("printStackTrace(Ljava/io/PrintWriter;)V")
         || method.equals("printStackTrace(Ljava/io/PrintStream;)V")) {
-      builder
-          .dup2()
-          .pop()
-          .invokestatic(
-              OWNER, "translateThrowable", MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)V"));
+      builder.dup2().pop().invokestatic(OWNER, "translateThrowable", TAKES_OBJECT);
+    }
+    boolean returnsTrace = method.equals("getStackTrace()[Ljava/lang/StackTraceElement;");
+    boolean isThreadCall = THREAD_OWNERS.contains(call.owner().asInternalName());
+    if (returnsTrace && !isThreadCall) {
+      // An override can return null, and a NullPointerException names the call that returned it.
+      builder.dup().invokestatic(OWNER, "translateOwnTrace", TAKES_OBJECT);
     }
     emitCall.run();
-    if (method.equals("getStackTrace()[Ljava/lang/StackTraceElement;")) {
+    if (returnsTrace && isThreadCall) {
       ClassDesc type = call.typeSymbol().returnType();
       builder.invokestatic(OWNER, "translateTrace", MethodTypeDesc.of(type, type));
     }
@@ -105,6 +111,16 @@ public final class LegacyTraceCalls {
     return frames;
   }
 
+  /** Translates the stored trace of {@code receiver}, if it is a {@link Throwable}. */
+  public static void translateOwnTrace(@Nullable Object receiver) throws Throwable {
+    if (receiver instanceof Throwable thrown) {
+      StackTraceElement[] frames = (StackTraceElement[]) OldFrames.TRACE_READER.invoke(thrown);
+      if (frames.length > 0) {
+        OldFrames.TRACE_FIELD.set(thrown, translateTrace(frames));
+      }
+    }
+  }
+
   /** Translates all that {@code receiver} prints. It runs no code of the jar, which takes steps. */
   public static void translateThrowable(@Nullable Object receiver) throws Throwable {
     Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -116,10 +132,7 @@ public final class LegacyTraceCalls {
       if (!visited.add(thrown)) {
         continue;
       }
-      StackTraceElement[] frames = (StackTraceElement[]) OldFrames.TRACE_READER.invoke(thrown);
-      if (frames.length > 0) {
-        OldFrames.TRACE_FIELD.set(thrown, translateTrace(frames));
-      }
+      translateOwnTrace(thrown);
       Collections.addAll(pending, thrown.getSuppressed());
       boolean isJarClass = thrown.getClass().getClassLoader() instanceof JarClassLoader;
       if ((isJarClass ? OldFrames.CAUSE_FIELD.get(thrown) : thrown.getCause())
