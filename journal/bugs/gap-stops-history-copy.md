@@ -40,7 +40,7 @@
 | The command asks the removed host for the blocks | Only a reader's key may read changes |
 | **Await the end of the gap** | Built |
 
-**Fix.** Unless f + 1 remaining domains are complete, a gap blocks every removal, whoever answers. A host that keeps no history reports none to commands, so a gap is unambiguous. The same condition awaits silent hosts that can be learners, which the certified state does not list, and silent members of an object that only the removed host reports.
+**Fix.** Unless f + 1 remaining domains are complete, a gap blocks every removal, whoever answers. A host that keeps no history reports none to commands, so a gap is unambiguous. The same condition awaits silent learners ([at first, too many hosts](dead-hosts-block-removal.md)), and silent members of an object that only the removed host reports.
 
 **Test.** In `ChangeHistoryCheckTest`, these failed without the fix: `aRemovalOfAFormerHolderThatAnswersAwaitsTheEndOfAGap`, `aRemovalAwaitsASilentHostWhileEveryHistoryHasAGap`, `aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete`, `aRemovalAwaitsSilentMembersIfOnlyTheRemovedHostReportsTheObject` and `membersWithoutAHistoryDelayARemovalOnlyIfAnotherHostKeepsOne`. So did `ChangeHistoryStatusTest.aHostThatKeepsNoHistoryReportsNoGap`.
 

@@ -5,9 +5,12 @@ import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_U
 
 import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
@@ -15,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Applies one {@link ChangeHistoryWait} to the statuses that a command polls. */
 public final class ChangeHistoryCheck {
@@ -73,6 +76,7 @@ public final class ChangeHistoryCheck {
   public List<String> listRemovalBlockers(
       Roster roster,
       IntFunction<View> getView,
+      GlobalState globalState,
       Map<Integer, HostStatus> statuses,
       IntPredicate isRemoved) {
     if (statuses.values().stream()
@@ -91,10 +95,12 @@ public final class ChangeHistoryCheck {
     List<Integer> removedHosts = listActiveHosts(roster, isRemoved);
     Blocker silent =
         createBlocker(
-            "may be incomplete on members or possible learners that do not answer, on",
+            "may be incomplete on members or learners that do not answer, on",
             copiesByObject,
             (object, _) ->
-                selectPossibleHolders(roster, getView.apply(object), silentHosts, isRemoved));
+                streamHolderHosts(getView.apply(object), Views.getLearners(globalState, object))
+                    .filter(host -> silentHosts.contains(host) && !isRemoved.test(host))
+                    .toList());
     Blocker gaps =
         createBlocker(
             "has a gap, whose blocks may be only on",
@@ -131,23 +137,14 @@ public final class ChangeHistoryCheck {
         (object, copies) -> wait.listAwaitedHosts(roster, object, copies, nowMs));
   }
 
-  /**
-   * Returns those of {@code hosts} that stay and are members or can be learners. The certified
-   * state lists no learners, so any host of a domain without a remaining member can be one.
-   */
-  private static List<Integer> selectPossibleHolders(
-      Roster roster, View view, List<Integer> hosts, IntPredicate isRemoved) {
-    List<Integer> members =
-        view.getMembersList().stream()
-            .map(Member::getHost)
-            .filter(host -> roster.isActiveHost(host) && !isRemoved.test(host))
-            .toList();
-    Set<Integer> memberDomains =
-        members.stream().map(roster::getDomainOf).collect(Collectors.toSet());
-    return hosts.stream()
-        .filter(host -> !isRemoved.test(host))
-        .filter(host -> members.contains(host) || !memberDomains.contains(roster.getDomainOf(host)))
-        .toList();
+  /** Returns the hosts of an object's members, learners and successors. */
+  private static Stream<Integer> streamHolderHosts(View view, ObjectLearners learners) {
+    return Stream.of(
+            view.getMembersList().stream().map(Member::getHost).toList(),
+            learners.getCompleteHostsList(),
+            learners.getIncompleteHostsList(),
+            learners.getSuccessorHostsList())
+        .flatMap(List::stream);
   }
 
   /**

@@ -10,7 +10,9 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import java.time.Duration;
@@ -27,6 +29,7 @@ class ChangeHistoryCheckTest {
 
   private final Roster roster = TestCluster.newBuilder().setDomains(7, 2).build().getRoster();
   private final Map<Integer, ReplicaStatus> copiesByHost = new HashMap<>();
+  private final ObjectLearners.Builder learners = ObjectLearners.newBuilder();
   private ChangeHistoryWait wait = new ChangeHistoryWait();
 
   @Test
@@ -162,9 +165,12 @@ class ChangeHistoryCheckTest {
     statuses.put(getHost(5), HostStatus.newBuilder().addReplicas(otherCopy).build());
     statuses.remove(getHost(silentDomain));
 
+    String expectedHosts =
+        silentDomain == 0
+            ? "1 hosts: " + getHostName(0)
+            : "2 hosts: " + getHostName(0) + " " + getHostName(silentDomain);
     assertThat(formatRemovalBlockers(statuses))
-        .containsPattern(
-            "has a gap, whose blocks may be only on [^;]*" + getHostName(silentDomain));
+        .contains("has a gap, whose blocks may be only on " + expectedHosts + ";");
   }
 
   /** A former holder reports no copy, and the holders' next search can be minutes away. */
@@ -180,8 +186,11 @@ class ChangeHistoryCheckTest {
     assertThat(formatRemovalBlockers(createStatuses())).isEmpty();
   }
 
-  @Test
-  void aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete() {
+  @ParameterizedTest
+  @ValueSource(strings = {"complete_hosts", "incomplete_hosts", "successor_hosts"})
+  void aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete(String fieldName) {
+    learners.addRepeatedField(
+        ObjectLearners.getDescriptor().findFieldByName(fieldName), getHost(5));
     setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2);
     Map<Integer, HostStatus> statuses = createStatuses();
     statuses.remove(getHost(5));
@@ -192,6 +201,20 @@ class ChangeHistoryCheckTest {
     statuses.put(getHost(3), statuses.get(getHost(1)));
 
     assertThat(formatRemovalBlockers(statuses)).isEmpty();
+  }
+
+  @Test
+  void aSilentHostWithoutACopyDelaysARemovalOnlyWhileTheHistoryHasAGap() {
+    setState(CHANGE_HISTORY_STATE_COMPLETE, 1, 2);
+    Map<Integer, HostStatus> statuses = createStatuses();
+    statuses.keySet().removeAll(List.of(getHost(0), getHost(5)));
+    assertThat(formatRemovalBlockers(statuses)).isEmpty();
+
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 3);
+    statuses.put(getHost(3), createStatuses().get(getHost(3)));
+
+    assertThat(formatRemovalBlockers(statuses))
+        .contains("may be only on 2 hosts: " + getHostName(0) + " " + getHostName(5) + ";");
   }
 
   @Test
@@ -298,7 +321,12 @@ class ChangeHistoryCheckTest {
     return String.join(
         "; ",
         new ChangeHistoryCheck(object -> object == 0)
-            .listRemovalBlockers(roster, _ -> view.build(), statuses, host -> host == getHost(0)));
+            .listRemovalBlockers(
+                roster,
+                _ -> view.build(),
+                GlobalState.newBuilder().addLearners(learners).build(),
+                statuses,
+                host -> host == getHost(0)));
   }
 
   private String getHostName(int domain) {

@@ -110,7 +110,11 @@ public record ChangeChecks(boolean force) {
                     && !change.getAllowLossOfObjectsList().contains(object));
     List<String> blockers =
         check.listRemovalBlockers(
-            current, object -> context.objects().get(object).view(), statuses, isRemoved);
+            current,
+            object -> context.objects().get(object).view(),
+            context.globalState(),
+            statuses,
+            isRemoved);
     if (blockers.isEmpty() || IntStream.range(0, current.getHostCount()).noneMatch(isRemoved)) {
       return false;
     }
@@ -122,11 +126,15 @@ public record ChangeChecks(boolean force) {
         throw new IOException(String.join("; ", blockers));
       }
       sleepPollInterval();
-      // A silent member can be replaced meanwhile.
+      // A silent member or learner can be replaced meanwhile.
       VerifiedState state = client.fetchStatus(CHECKPOINT_TIMEOUT.toMillis());
       blockers =
           check.listRemovalBlockers(
-              current, state::getView, client.queryHosts(HOST_TIMEOUT_MS), isRemoved);
+              current,
+              state::getView,
+              state.getGlobalState(),
+              client.queryHosts(HOST_TIMEOUT_MS),
+              isRemoved);
     }
     return true;
   }
