@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class EvictedHistoryTest {
   private final ReplicaHarness harness = new ReplicaHarness(HOST_COUNT);
 
   @BeforeEach
-  void exceedCapacityAndRestartHost() {
+  void exceedCapacityAndCrashHost() {
     harness.group.recordsChanges = true;
     for (int host = 0; host < HOST_COUNT; host++) {
       harness.getHost(host).getChangeDisk().capacityBytes = CAPACITY_BYTES;
@@ -29,26 +30,47 @@ class EvictedHistoryTest {
     assertThat(getHistoryState()).isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE);
 
     harness.getHost(HOST).crash();
-    harness.getHost(HOST).restart();
-    harness.cluster.runForMs(30_000);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The time of the last deletion for the capacity is not stored",
-      messagePattern = "(?s).*history after the restart.*UNAVAILABLE.*")
   void deletedBlocksAreNoGapAfterARestart() {
+    restartHost();
+
     assertThat(getHistoryState())
         .as("history after the restart")
         .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE);
   }
 
   @Test
-  void theHistoryIsCompleteAfterTheNextDeletion() {
+  @ExpectedFailure(
+      reason = "A new disk and the data of release 0.4.0 have no record of the eviction time",
+      messagePattern = "(?s).*history after the restart.*UNAVAILABLE.*")
+  void deletedBlocksAreNoGapWithoutAnEvictionFile() throws IOException {
+    deleteEvictionFile();
+    restartHost();
+
+    assertThat(getHistoryState())
+        .as("history after the restart")
+        .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE);
+  }
+
+  @Test
+  void theHistoryIsCompleteAfterTheNextDeletion() throws IOException {
+    deleteEvictionFile();
+    restartHost();
     writeBatches(2);
 
     harness.waitUntil(
         () -> getHistoryState() == ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE, 660_000);
+  }
+
+  private void deleteEvictionFile() throws IOException {
+    harness.getHost(HOST).getChangeDisk().openFiles().deleteFile("eviction");
+  }
+
+  private void restartHost() {
+    harness.getHost(HOST).restart();
+    harness.cluster.runForMs(30_000);
   }
 
   /** Each batch has 320 KB, and causes a snapshot. */

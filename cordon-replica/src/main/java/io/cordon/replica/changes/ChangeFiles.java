@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.runtime.ChangeDisk;
 import io.cordon.protocol.runtime.StoreFiles;
+import io.cordon.replica.proto.ChangeEviction;
 import io.cordon.replica.proto.ChangeRun;
 import io.cordon.replica.proto.ChangeSpanOrBuilder;
 import java.io.IOException;
@@ -54,7 +55,7 @@ final class ChangeFiles {
    */
   private static final int OVERSIZED_FILE_DIVISOR = 8;
 
-  /** To stay within its capacity, this process has deleted blocks up to {@code evictionTimeMs}. */
+  /** To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. */
   record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
 
   /** A block, and where it was found. */
@@ -72,6 +73,7 @@ final class ChangeFiles {
   private final Output executedOutput = new Output();
   private final Map<Integer, Output> copiedOutputsByObject = new TreeMap<>();
   private final MixedFiles mixedFiles = new MixedFiles();
+  private final EvictionFile evictionFile = new EvictionFile();
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
   private long evictionTimeMs;
@@ -142,8 +144,7 @@ final class ChangeFiles {
       files.forEach(this::tryLoadFile);
       long previousCapacityBytes = capacityBytes;
       capacityBytes = disk.getCapacityBytes();
-      // An enlarged disk has room for deleted blocks. The size of a pooled one varies slightly.
-      if (capacityBytes - previousCapacityBytes > capacityBytes / MIN_FILE_COUNT) {
+      if (isEnlargedSince(previousCapacityBytes)) {
         evictionTimeMs = 0;
       }
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
@@ -155,6 +156,7 @@ final class ChangeFiles {
         }
       }
       deleteExcessFiles(store);
+      evictionFile.tryUpdateRecord(store, evictionTimeMs, capacityBytes, files);
       copiedOutputsByObject.values().removeIf(output -> isExpired(output, logTimeMs));
       Set<ChangeFile> openFiles =
           streamOutputs().flatMap(output -> Stream.ofNullable(output.openFile)).collect(toSet());
@@ -165,6 +167,16 @@ final class ChangeFiles {
       }
       return measureUsage();
     }
+  }
+
+  /** An enlarged disk has room for deleted blocks. The size of a pooled one varies slightly. */
+  private boolean isEnlargedSince(long previousCapacityBytes) {
+    return capacityBytes - previousCapacityBytes > capacityBytes / MIN_FILE_COUNT;
+  }
+
+  /** Returns 0 until another call has loaded the files. */
+  long getEvictionTimeMs() {
+    return evictionTimeMs;
   }
 
   /**
@@ -421,6 +433,14 @@ final class ChangeFiles {
       capacityBytes = disk.getCapacityBytes();
     } catch (IOException _) {
       // The maintenance reads the capacity again, and reports a lasting error.
+    }
+    try (StoreFiles store = disk.openFiles()) {
+      if (evictionFile.loadRecord(store, sizesByName) instanceof ChangeEviction eviction
+          && !isEnlargedSince(eviction.getCapacityBytes())) {
+        evictionTimeMs = eviction.getTimeMs();
+      }
+      // An invalid record is deleted before a new file can take the name of its retained file.
+      evictionFile.tryUpdateRecord(store, evictionTimeMs, capacityBytes, files);
     }
   }
 

@@ -35,6 +35,8 @@ final class ChangeStore {
 
   private record Height(int object, long height) {}
 
+  private record ChainCheck(Optional<ChangeBlock> block, long evictionTimeMs) {}
+
   private final Environment environment;
   private final LongSupplier logTimeMs;
   private final Runnable copyListener;
@@ -172,8 +174,15 @@ final class ChangeStore {
       Runnable onFailure) {
     List<ChangeRun> unwritten = listUnwrittenRuns(path.getObject());
     queue.addTask(
-        () -> files.checkChain(path, unwritten, skipsSpan),
-        onSuccess,
+        () ->
+            new ChainCheck(files.checkChain(path, unwritten, skipsSpan), files.getEvictionTimeMs()),
+        check -> {
+          // After a start, a check can precede the first write and the first maintenance.
+          usage =
+              new ChangeFiles.Usage(
+                  usage.fileBytes(), usage.exceedsCapacity(), check.evictionTimeMs);
+          onSuccess.accept(check.block);
+        },
         error -> {
           reportError(error);
           onFailure.run();
