@@ -55,6 +55,9 @@ final class ChangeFiles {
    */
   private static final int OVERSIZED_FILE_DIVISOR = 8;
 
+  /** A host that starts with over a quarter of the capacity unused copies deleted blocks again. */
+  private static final int REFILLED_SPACE_DIVISOR = 4;
+
   /** To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. */
   record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
 
@@ -436,7 +439,8 @@ final class ChangeFiles {
     }
     try (StoreFiles store = disk.openFiles()) {
       if (evictionFile.loadRecord(store, sizesByName) instanceof ChangeEviction eviction
-          && !isEnlargedSince(eviction.getCapacityBytes())) {
+          && !isEnlargedSince(eviction.getCapacityBytes())
+          && capacityBytes - countLoadedBytes() <= capacityBytes / REFILLED_SPACE_DIVISOR) {
         evictionTimeMs = eviction.getTimeMs();
       }
       // An invalid record is deleted before a new file can take the name of its retained file.

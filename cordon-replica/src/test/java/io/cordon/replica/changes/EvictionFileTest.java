@@ -65,6 +65,20 @@ class EvictionFileTest {
   }
 
   @Test
+  void aHistoryWithRoomForTheDeletedBlocksInvalidatesTheRecord() throws IOException {
+    List<String> names =
+        store.listFiles().keySet().stream()
+            .filter(name -> name.endsWith(ChangeFile.BLOCKS_SUFFIX))
+            .sorted()
+            .toList();
+    for (String name : names.subList(0, names.size() / 2)) {
+      store.deleteFile(name);
+    }
+
+    assertThat(getTimeAfterRestart()).isZero();
+  }
+
+  @Test
   void aTruncatedOrDamagedRecordMeansUnknown() throws IOException {
     int byteCount = store.listFiles().getOrDefault(EvictionFile.NAME, 0L).intValue();
     assertThat(byteCount).isPositive();
