@@ -272,6 +272,8 @@ Models that wrote none of these changes read them, and ran none.
 | `InitHostTest` skips four tests where a copy leaves no access time; `OperationsIT` passes `--first-start` | Looser on such file systems, where the product now refuses. Only `InitHostTest` covers the implied first start. |
 | `RetentionChangeTest` | As strict, for another requirement: the fix refuses the time |
 | `OperationsIT`'s real exhaustion, `ExpectedFailureExtension`, `ServiceHostIndependenceTest`, `ChangeHistoryCheckTest` up to 793e528c, and all others up to there | As strict or stricter |
+| `ChangeHistoryCheckTest` from there to 494c6230 | A gap now blocks a removal, and a silent host without a copy does not; both follow the product. One looser assertion was restored. |
+| `LaggingFeedClockTest` runs for three delays; `EvictedHistoryTest`, `LegacyTraceTest` and all others up to 494c6230 | As strict or stricter |
 
 ### The fixes that were left to try
 

@@ -114,6 +114,9 @@ The counts of `RequestCostTest` were the same at f5ce0e1b. Deferring redundant c
 | The fixes after 5b557cb8; the feed, index and archive | 9c60f6a0 | Seven of the fixes were only read | 3 |
 | The fixes of waits, mixed files, `change submit`, `--until` and `init-host` | 328e49be | The audits of gaps and `drain` were only read | 2 gaps |
 | The fixes of catching up, readiness, shedding and the caches | 793e528c | 67 MB of state a host; shaped links; no stalled candidate | None |
+| The fixes of jars, specs and messages | f74fe573 | About 65 cases of jars from each of 0.3.0 and 0.4.0 | 2, of which one is a regression |
+| The fixes of gaps, `drain` and clock offsets | 26c388e9 | Removals after upgrades, restores and imports | 3, of which two are regressions |
+| The fixes of the eviction time, silent holders and `wait` | 494c6230 | Shrunk disks, restarts and disk replacements | 1 regression, and a stale row of the known issues |
 
 ## Scripts, seeds and scenarios
 
@@ -141,6 +144,41 @@ Again at 061ed997, once each, on virtual machines of eight cores. Two scripts ra
 
 At a0144b6e, with their real builds: `bin/upgrade-trial` passed from 0.2.0, 0.3.0 and 0.4.0, with longest outages of 18.9, 18.2 and 20.1 s on four cores each, and `bin/restore-trial` passed from 0.1.0.
 
+## The last checks
+
+At 494c6230, once each, on virtual machines of eight cores. One later commit changes the product, by discarding an eviction record.
+
+| check | result |
+|---|---|
+| 114 runs of the finders' scripts for 0.4.0, options included | 112 passed. One shows [its bug](bugs/many-empty-replacements.md). One cannot set up its fault, because its jar no longer diverges. The jars of three were raised to revision 3, and one checker learned `already_cancelled`. |
+| 92 runs of the finders' scripts for 0.2.0 | 83 passed, one with a model that ignores three later fields of results. Nine failed in their setup, which was not examined further. |
+| Seeds 10,001 to 20,000, which have the extended faults | All passed |
+| The 16 small fault scenarios | All but `pauses-under-attack` passed |
+| The attack matrix with 10 domains; the five lies in captured groups | 34 of 34; 5 of 5 |
+| A tester's recorded history with 13 domains, two runs of 8 minutes | 87,340 receipts, and no violation |
+| `bin/upgrade-trial` from 0.2.0, 0.3.0 and 0.4.0; `bin/restore-trial` from 0.1.0 | Passed, with longest outages of 7.6 to 8.9 s |
+| The `*CostTest`s, against 9c60f6a0 | The same counts: 3,367 requests; 31,488,639, 4,201,065, 1,411,424 and 16,979,706 bytes; 11,769 frames; 7,123 vote records; 15,638 and 8,514 bytes in `BridgeCostTest`; 78 verifications for an exclusion; 1.695 calls |
+
+The main job on one machine, in three alternating runs with a full read-back, and without a violation or a sanction of a correct host:
+
+| | 489c700d (0.4.0) | 494c6230 |
+|---|---|---|
+| Failed requests of 120,000 | 0; 0; 15,480 | 0; 0; 0 |
+| Median latency, ms | 954; 523; 3,240 | 620; 629; 746 |
+| Managers' CPU time a request, ms | 11.2; 11.7; 11.4 | 11.8; 11.9; 11.3 |
+| CPU time that the host withheld, s | 116; 3; 1,305 | 3; 7; 1 |
+
+The only run of 0.4.0 on an equally quiet machine had a median about 100 ms lower.
+
+Five scenarios with 120 managers ran at 1f30db01, on 32 cores of which other tenants took about 16%. They saturate that machine before any fault.
+
+| scenario | 1f30db01 | 0.4.0 on the same machine |
+|---|---|---|
+| `pinned-domain`, `thirteen-domains` | Passed | |
+| `six-domains` | Passed twice, with 835 and 6,704 of 7,000 requests certified. The first run failed most requests before its fault. | Passed, with 6,715 |
+| `partition` | Failed: 6.0 s after the heal, and 741 of 1,136 requests | Failed: 3.3 s, and no request |
+| `pauses` | Failed 4 of 12,000 requests | |
+
 ## Not measured
 
-No tester has seen the commits after 5b557cb8, nor 61e9ad43. The scenarios with 120 managers and the attack matrix with 40 domains have not run with the fixes.
+No tester has seen the last change of the eviction record. The attack matrix with 40 domains, and three scenarios with 120 managers, have not run with the fixes.

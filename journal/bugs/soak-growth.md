@@ -20,13 +20,15 @@ The table has the growth beyond twice the states, for each long-lived host. No l
 | `soak-compaction` at 9c60f6a0, two runs | 189 to 223 | 207 to 259 | 26 to 29 | 26 to 50 |
 | With the limits, and a ring of half the states | 5.3; 10.6 | 10.5; 25.8 | 25.9; 27.3 | 24.5; 43.6 |
 | `soak`, likewise | 0.4 to 7.7 | 4.8 to 18.6 | 0.9 to 9.8 | -14.7 to 36.6 |
-
-The ring was then lowered to a third of the states (1f30db01).
+| `soak-compaction` at 5ab09457, with a ring of a third | 0.5; 5.9 | 10.7; 35.8 | 26.1; 27.9 | 19.0; 48.7 |
+| `soak`, likewise | 4.5 to 11.3 | 9.1 to 28.6 | 1.1 to 10.0 | -5.7 to 28.6 |
 
 **Cost.** None was seen on [400 machines](../checks-of-0.5.0.md#400-machines), where the limits apply: 5.6 ms of CPU time a request. No trial without the limits ran on the same machines.
 
 ## What remains
 
-Descriptors exceed their limit. One host of each run was sampled every minute. In `soak-compaction`, its descriptors other than page files stayed between 125 and 133. Its open page files rose from about 15 to about 18 for each copy, and varied between 123 and 255 with its copies. A store has about 16 segments and its garbage, and `ChannelCache` bounds them all.
+In the last `soak`, two of six hosts exceeded the limit of the live heap. Its states are so small that the caches' minimum of 8 MiB each may still have been filling; no heap was dumped.
+
+Descriptors exceed their limit. In the runs with a ring of half, one host was sampled every minute. In `soak-compaction`, its descriptors other than page files stayed between 125 and 133. Its open page files rose from about 15 to about 18 for each copy, and varied between 123 and 255 with its copies. A store has about 16 segments and its garbage, and `ChannelCache` bounds them all.
 
 Closing idle files would flatten the count. It was not done, because a host whose page files were deleted serves transfers from those that are still open. Leaving the page files out of the check was rejected as a weaker check.
