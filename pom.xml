@@ -11,27 +11,27 @@
   <description>A leaderless, intrusion-tolerant replica manager.</description>
 
   <modules>
-    <module>cordon-api</module>
-    <module>cordon-protocol</module>
+    <module>services/cordon-api</module>
+    <module>core/cordon-protocol</module>
     <module>testing/cordon-fixtures</module>
-    <module>cordon-prescriptions</module>
-    <module>cordon-execution</module>
-    <module>cordon-evidence</module>
-    <module>cordon-consensus</module>
-    <module>cordon-cluster</module>
-    <module>cordon-replica</module>
-    <module>cordon-node</module>
-    <module>cordon-transport</module>
-    <module>cordon-storage</module>
-    <module>cordon-pages</module>
-    <module>cordon-manager</module>
-    <module>cordon-client</module>
-    <module>cordon-gateway</module>
-    <module>cordon-setup</module>
-    <module>cordon-backup</module>
-    <module>cordon-index</module>
-    <module>cordon-operations</module>
-    <module>cordon-cli</module>
+    <module>services/cordon-prescriptions</module>
+    <module>core/cordon-execution</module>
+    <module>core/cordon-evidence</module>
+    <module>core/cordon-consensus</module>
+    <module>core/cordon-cluster</module>
+    <module>core/cordon-replica</module>
+    <module>core/cordon-node</module>
+    <module>runtime/cordon-transport</module>
+    <module>runtime/cordon-storage</module>
+    <module>core/cordon-pages</module>
+    <module>runtime/cordon-manager</module>
+    <module>clients/cordon-client</module>
+    <module>clients/cordon-gateway</module>
+    <module>tools/cordon-setup</module>
+    <module>tools/cordon-backup</module>
+    <module>clients/cordon-index</module>
+    <module>tools/cordon-operations</module>
+    <module>tools/cordon-cli</module>
     <module>testing/cordon-adversary</module>
     <module>testing/cordon-testkit</module>
     <module>testing/cordon-simulator</module>

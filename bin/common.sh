@@ -3,7 +3,7 @@
 
 CORDON_ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 source "$CORDON_ROOT/bin/launcher.sh"
-readonly MANAGER_OPTION_FILE=$CORDON_ROOT/cordon-manager/src/main/resources/io/cordon/manager/jvm.options
+readonly MANAGER_OPTION_FILE=$CORDON_ROOT/runtime/cordon-manager/src/main/resources/io/cordon/manager/jvm.options
 # Outside target/, so that `mvn clean` does not delete the jars of running processes.
 readonly BUILDS_DIRECTORY=$CORDON_ROOT/.builds
 
@@ -31,7 +31,7 @@ create_conda_environment() {
 is_build_current() {
   local stamp=$BUILDS_DIRECTORY/$1/stamp
   [[ -e $stamp && -z $(find "$CORDON_ROOT"/pom.xml \
-    "$CORDON_ROOT"/{,testing/}cordon-*/pom.xml "$CORDON_ROOT"/{,testing/}cordon-*/src/main \
+    "$CORDON_ROOT"/*/cordon-*/{pom.xml,src/main} \
     -newer "$stamp" -print -quit) ]]
 }
 
@@ -39,8 +39,8 @@ is_build_current() {
 # build cannot change the classes under a running process. File $2 carries the build's start time.
 publish_build() {
   local module=$1 start_stamp=$2 directory jar jars version class_path=
-  local target=$CORDON_ROOT/$module/target
-  [[ -e $CORDON_ROOT/$module/pom.xml ]] || target=$CORDON_ROOT/testing/$module/target
+  local poms=("$CORDON_ROOT"/*/"$module"/pom.xml)
+  local target=${poms[0]%/pom.xml}/target
   version=$(sed -n 's/^version=//p' "$target/maven-archiver/pom.properties")
   directory=$(mktemp -d "$BUILDS_DIRECTORY/$module.XXXXXX")
   chmod 755 "$directory"

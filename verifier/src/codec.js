@@ -7,7 +7,7 @@ import { DELIMITED, decodeFields, getScalarType, WIRE_TYPES } from "./wire.js";
 
 /** @import { Excerpts, Genesis, Membership, StoredEpochs, VerifiableRecord } from "./messages.js" */
 
-const SCHEMA_DIRECTORY = new URL("../../cordon-protocol/src/main/proto/", import.meta.url);
+const SCHEMA_DIRECTORY = new URL("../../core/cordon-protocol/src/main/proto/", import.meta.url);
 
 const schema = new protobuf.Root();
 schema.resolvePath = (_origin, target) =>

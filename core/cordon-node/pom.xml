@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.cordon</groupId>
+    <artifactId>cordon-parent</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>cordon-node</artifactId>
+  <description>Deterministic composition of all cores for one host.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-replica</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.cordon</groupId>
+    <artifactId>cordon-parent</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>cordon-replica</artifactId>
+  <description>Batching, voting, checkpoints and state transfer.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-evidence</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-pages</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cordon</groupId>
+      <artifactId>cordon-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
