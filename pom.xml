@@ -6,7 +6,7 @@
 
   <groupId>io.cordon</groupId>
   <artifactId>cordon-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A leaderless, intrusion-tolerant replica manager.</description>
 

@@ -9,7 +9,7 @@
   <version>1</version>
 
   <properties>
-    <cordon.version>0.5.0</cordon.version>
+    <cordon.version>0.6.0</cordon.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

@@ -76,8 +76,8 @@ export function parseGenesis(text) {
   const genesis = /** @type {Genesis} */ (
     convertMessage(schema.lookupType("cordon.Genesis"), json)
   );
-  if (![1, 2, 3, 4, 5].includes(genesis.format_version))
-    throw new Error(`format_version is ${genesis.format_version}, expected 1 to 5`);
+  if (![1, 2, 3, 4, 5, 6].includes(genesis.format_version))
+    throw new Error(`format_version is ${genesis.format_version}, expected 1 to 6`);
   return genesis;
 }
 

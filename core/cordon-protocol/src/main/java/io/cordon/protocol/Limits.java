@@ -5,7 +5,7 @@ import io.cordon.protocol.proto.Parameters;
 /** Format versions, size limits and default parameters that several modules share. */
 public final class Limits {
   public static final int MIN_GENESIS_FORMAT_VERSION = 1;
-  public static final int GENESIS_FORMAT_VERSION = 5;
+  public static final int GENESIS_FORMAT_VERSION = 6;
   public static final int RECEIPT_FORMAT_VERSION = 5;
   public static final int EXCLUSION_FORMAT_VERSION = 2;
   public static final int STATE_PROOF_FORMAT_VERSION = 1;
@@ -14,7 +14,7 @@ public final class Limits {
   public static final int MIN_PROTOCOL_VERSION = 2;
 
   /** The only protocol version under which this build connects and serves. */
-  public static final int MAX_PROTOCOL_VERSION = 5;
+  public static final int MAX_PROTOCOL_VERSION = 6;
 
   public static final int MAX_DOMAINS = 128;
 

@@ -78,12 +78,24 @@ public final class ReleasedSchemas {
       Vote 7 8
       """;
 
+  private static final String VERSION_5_ADDITIONS =
+      """
+      AbandonHeights 142 143 144
+      Corroboration 6 7
+      DisputedMember 1 2
+      FencedReplica 1 2
+      OperatorAction 82 83
+      SignedOperatorChange 3
+      """;
+
   /** One element for each version from {@link Limits#MIN_PROTOCOL_VERSION}, except the current. */
   private static final List<Set<Field>> FIELDS_BY_VERSION =
       List.of(
           parseFields(VERSION_2_FIELDS),
           parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS),
-          parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS + VERSION_4_ADDITIONS));
+          parseFields(VERSION_2_FIELDS + VERSION_3_ADDITIONS + VERSION_4_ADDITIONS),
+          parseFields(
+              VERSION_2_FIELDS + VERSION_3_ADDITIONS + VERSION_4_ADDITIONS + VERSION_5_ADDITIONS));
 
   private ReleasedSchemas() {}
 
