@@ -137,15 +137,15 @@ function verifyContradiction(
   );
   checkEntries(entries, head);
   const [entry] = entries;
-  const { object, height, view, order_hash } = signed.header;
+  const { shard, height, view, order_hash } = signed.header;
   const isMarked =
     entry.height < height &&
     height < 2n ** 63n &&
     entry.marked_header_digest.equals(hashMessage("unsigned_header", signed.header));
   checkRule(
     "O2",
-    entry.object === object && (entry.height === height || isMarked),
-    `the first entry is not height ${height} of object ${object}`,
+    entry.shard === shard && (entry.height === height || isMarked),
+    `the first entry is not height ${height} of shard ${shard}`,
   );
   checkRule(
     "O3",
@@ -175,7 +175,7 @@ function verifyWrongExecution(chain, { wrong_execution: execution }) {
     verifyBlockRecord(chain, disputed_report);
     checkInputs(
       execution,
-      { ...report, object: execution.entries[0]?.object },
+      { ...report, shard: execution.entries[0]?.shard },
       report.start_height,
     );
     return disputed_report.block.host;
@@ -258,7 +258,7 @@ function checkSameReplica(first, second) {
     "K1",
     first.signature.host === second.signature.host &&
       first.signature.replica_id === second.signature.replica_id &&
-      first.header.object === second.header.object,
+      first.header.shard === second.header.shard,
     "the headers are not of one replica",
   );
 }
@@ -281,7 +281,7 @@ function checkEntries(entries, head) {
     const expectedDigest = entries[index + 1]?.previous_order_hash ?? head.order_hash;
     checkRule(
       "L1",
-      entry.object === head.object &&
+      entry.shard === head.shard &&
         entry.height === expectedHeight &&
         hashMessage("order_entry", entry).equals(expectedDigest),
       `the entry of height ${expectedHeight} is not in the order`,

@@ -51,13 +51,13 @@ export interface EpochChange {
 }
 
 export interface OrderHead {
-  object: number;
+  shard: number;
   height: bigint;
   order_hash: Buffer;
 }
 
 export interface OrderEntry {
-  object: number;
+  shard: number;
   height: bigint;
   view: bigint;
   previous_order_hash: Buffer;
@@ -87,7 +87,7 @@ export interface SignedHeader {
 }
 
 export interface View {
-  object: number;
+  shard: number;
   number: bigint;
   replica_count: number;
   end_time_ms: bigint;

@@ -47,7 +47,7 @@ export function verifyReceipt(
   );
   checkRule(
     "R4",
-    header.object === request.object &&
+    header.shard === request.object &&
       result.request_digest.equals(hashMessage("request", request)),
     "the receipt is for another request",
   );
@@ -58,9 +58,9 @@ export function verifyReceipt(
   );
 
   const view = views.views.find(
-    ({ object, number }) => object === header.object && number === header.view,
+    ({ shard, number }) => shard === header.shard && number === header.view,
   );
-  checkRule("R6", view, `view ${header.view} of object ${header.object} is not certified`);
+  checkRule("R6", view, `view ${header.view} of object ${header.shard} is not certified`);
   const { max_request_lifetime_ms, view_window_ms } = chain.genesis.parameters;
   const ageMs =
     request.deadline_ms -
@@ -127,7 +127,7 @@ export function verifyReceipt(
     kind: "receipt",
     client: request.client,
     client_name: chain.genesis.clients.find(({ id }) => id === request.client)?.name,
-    object: header.object,
+    object: header.shard,
     height: String(result.height),
     index: result.index,
     log_time_ms: String(result.log_time_ms),

@@ -82,7 +82,7 @@ public final class MaintenanceCalls {
   public HostStatus prepareRecovery(int host, ClientKey backupKey, int object) throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedObject(object)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedShard(object)),
             ReplyCase.HOST_STATUS)
         .getHostStatus();
   }
@@ -92,7 +92,7 @@ public final class MaintenanceCalls {
       throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedObject(object)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(object)),
             ReplyCase.STATE_OFFERS)
         .getStateOffers();
   }

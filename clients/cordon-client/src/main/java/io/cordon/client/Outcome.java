@@ -26,7 +26,7 @@ public sealed interface Outcome {
     }
 
     public int getObject() {
-      return receipt.getHeader().getObject();
+      return receipt.getHeader().getShard();
     }
 
     public List<String> getSignerNames() {

@@ -108,7 +108,7 @@ public final class ReceiptHeights {
     }
     AbandonHeights.Builder action =
         AbandonHeights.newBuilder()
-            .setObject(view.getObject())
+            .setObject(view.getShard())
             .setFirstHeight(height + 1)
             .setExpectedView(view.getNumber())
             .setExpectedCertifiedHeight(fenced.getKey());
@@ -147,7 +147,7 @@ public final class ReceiptHeights {
       height--;
     }
     return AbandonHeights.newBuilder()
-        .setObject(order.currentView().getObject())
+        .setObject(order.currentView().getShard())
         .setFirstHeight(height + 1)
         .setExpectedView(order.currentView().getNumber())
         .setExpectedFreezeId(coverage.getFreezeId())

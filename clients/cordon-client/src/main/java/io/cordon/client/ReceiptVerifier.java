@@ -11,10 +11,10 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,7 +26,7 @@ public final class ReceiptVerifier {
   private static final int MAX_CACHED_HEADERS = 4096;
 
   /** The certified context of one object. */
-  public record CertifiedViews(Roster roster, ObjectViews views, long logTimeMs) {
+  public record CertifiedViews(Roster roster, ShardViews views, long logTimeMs) {
     public CertifiedViews(VerifiedState state, int object) {
       this(state.getRoster(), state.getObjectViews(object), state.getLogTimeMs());
     }
@@ -64,9 +64,9 @@ public final class ReceiptVerifier {
       Request request, long sendTimeMs, Receipt receipt, CertifiedViews certified)
       throws InvalidMessageException {
     ResultHeader header = receipt.getHeader();
-    if (header.getObject() != request.getObject()) {
+    if (header.getShard() != request.getObject()) {
       throw new InvalidMessageException(
-          "receipt is for object %d, expected %d", header.getObject(), request.getObject());
+          "receipt is for object %d, expected %d", header.getShard(), request.getObject());
     }
     if (!receipt.getResult().getRequestDigest().equals(MessageDigests.hashRequest(request))) {
       throw new InvalidMessageException("receipt is for another request");
@@ -133,7 +133,7 @@ public final class ReceiptVerifier {
   private View findCurrentView(ResultHeader header, long sendTimeMs, CertifiedViews certified)
       throws InvalidMessageException {
     for (View view : certified.views().getViewsList()) {
-      if (view.getObject() == header.getObject() && view.getNumber() == header.getView()) {
+      if (view.getShard() == header.getShard() && view.getNumber() == header.getView()) {
         long currentUntilMs =
             view.getEndTimeMs() == 0 ? certified.logTimeMs() : view.getEndTimeMs();
         if (sendTimeMs - currentUntilMs > viewWindowMs) {
@@ -145,8 +145,7 @@ public final class ReceiptVerifier {
       }
     }
     throw new InvalidMessageException(
-        "view %d is not a recent certified view of object %d",
-        header.getView(), header.getObject());
+        "view %d is not a recent certified view of object %d", header.getView(), header.getShard());
   }
 
   /** Verifies at most one signature per domain, which bounds the cost of a forged receipt. */

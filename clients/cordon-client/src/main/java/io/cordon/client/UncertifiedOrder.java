@@ -34,7 +34,7 @@ public record UncertifiedOrder(View currentView, long headHeight, Map<Long, View
     history.stream()
         .filter(ManagementRecord::hasViewChange)
         .map(record -> record.getViewChange().getView())
-        .filter(view -> view.getObject() == head.getObject())
+        .filter(view -> view.getShard() == head.getShard())
         .forEach(view -> viewsByNumber.put(view.getNumber(), view));
 
     Map<Long, View> viewsByHeight = new TreeMap<>();

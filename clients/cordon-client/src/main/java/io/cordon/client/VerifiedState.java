@@ -13,10 +13,10 @@ import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.proto.EpochDelta;
 import io.cordon.protocol.proto.GlobalState;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReceiptRecord;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
@@ -204,7 +204,7 @@ public final class VerifiedState {
     return getObjectViews(object).getViewsList().getLast();
   }
 
-  public ObjectViews getObjectViews(int object) {
+  public ShardViews getObjectViews(int object) {
     return views.getObjectViews(object);
   }
 

@@ -84,7 +84,7 @@ public final class ReceiptJson {
     json.set("result", Json.convertToTree(codec.decodeResult(result.getPayload().toByteArray())));
     ArrayNode signers =
         json.putObject("receipt")
-            .put("object", receipt.getHeader().getObject())
+            .put("object", receipt.getHeader().getShard())
             .put("view", receipt.getHeader().getView())
             .put("height", result.getHeight())
             .put("index", result.getIndex())

@@ -72,7 +72,7 @@ final class ExecutedObjects {
             .executeBatch(
                 states[object],
                 OrderEntry.newBuilder()
-                    .setObject(object)
+                    .setShard(object)
                     .setHeight(logTimeMs)
                     .setLogTimeMs(logTimeMs)
                     .setRecordsChanges(true)

@@ -2,8 +2,8 @@ package io.cordon.cluster;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.GlobalState;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 
@@ -11,6 +11,6 @@ import java.util.List;
 public record ClusterSnapshot(
     ByteString state,
     StateSummary summary,
-    List<ObjectViews> views,
+    List<ShardViews> views,
     List<OrderHead> heads,
     GlobalState globalState) {}

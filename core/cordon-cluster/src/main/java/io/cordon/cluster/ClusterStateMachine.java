@@ -59,11 +59,11 @@ import io.cordon.protocol.proto.GroupTransition;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
@@ -74,7 +74,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit has three phases. Its blocks order batches and report checkpoints under the views in
  * force; sanctions and joins then change the views; last, candidates are placed for the vacancies.
- * Work that scans all objects or hosts runs only in a periodic sweep or after a management event.
+ * Work that scans all shards or hosts runs only in a periodic sweep or after a management event.
  */
 public final class ClusterStateMachine {
   /** View changes in quick succession share a commit certificate. */
@@ -206,7 +206,7 @@ public final class ClusterStateMachine {
       reconciler.reconcileGroups(sweepDue);
     }
     if (sweepDue) {
-      state.groups.forEach(ordering::checkpointIdleObject);
+      state.groups.forEach(ordering::checkpointIdleShard);
     }
     return finishCommit(changes);
   }
@@ -240,7 +240,7 @@ public final class ClusterStateMachine {
    * Returns whether a replica's accepted record of {@code height} is unsettled, or is its last one.
    */
   public boolean isCurrentRecord(long replicaId, long height) {
-    GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
+    GroupState group = state.groups.get(ReplicaIds.getShard(replicaId));
     return group.checkpoints.findReportedRoot(height, replicaId) != null
         || (group.findMember(replicaId) instanceof MemberState member
             && member.reportedHeight == height)
@@ -253,10 +253,10 @@ public final class ClusterStateMachine {
   }
 
   /**
-   * Returns whether {@code domain} has a member, a candidate or a former holder of {@code object}.
+   * Returns whether {@code domain} has a member, a candidate or a former holder of {@code shard}.
    */
-  public boolean hasReplicaIn(int object, int domain) {
-    GroupState group = state.groups.get(object);
+  public boolean hasReplicaIn(int shard, int domain) {
+    GroupState group = state.groups.get(shard);
     return group.findMemberInDomain(domain) != null
         || group.findCandidateInDomain(domain) != null
         || group.streamFormerHolders().anyMatch(former -> former.getDomain() == domain);
@@ -279,8 +279,8 @@ public final class ClusterStateMachine {
     return state.getPayloadLimits().getQuota(section, state.roster);
   }
 
-  /** Returns the number of table entries of the object that has the most. */
-  public long getMaxObjectItemCount() {
+  /** Returns the number of table entries of the shard that has the most. */
+  public long getMaxShardItemCount() {
     return state.groups.stream().mapToLong(GroupState::countItems).max().orElse(0);
   }
 
@@ -289,10 +289,10 @@ public final class ClusterStateMachine {
     return reconciler.findProblem();
   }
 
-  /** Returns the domains that rank last for {@code object} because of their offences. */
-  public List<Integer> listIneligibleDomains(int object) {
+  /** Returns the domains that rank last for {@code shard} because of their offences. */
+  public List<Integer> listIneligibleDomains(int shard) {
     return state.roster.getActiveDomains().stream()
-        .filter(domain -> Penalties.isIneligible(state, state.groups.get(object), domain))
+        .filter(domain -> Penalties.isIneligible(state, state.groups.get(shard), domain))
         .toList();
   }
 
@@ -332,7 +332,7 @@ public final class ClusterStateMachine {
 
   public ClusterSnapshot createSnapshot() {
     ByteString encodedState = state.toRecord().toByteString();
-    List<ObjectViews> views = state.groups.stream().map(group -> group.getViews()).toList();
+    List<ShardViews> views = state.groups.stream().map(group -> group.getViews()).toList();
     List<OrderHead> heads = state.groups.stream().map(group -> group.chain.getHead()).toList();
     GlobalState globalState = state.buildCertifiedGlobalState();
     ClientNames clientNames =

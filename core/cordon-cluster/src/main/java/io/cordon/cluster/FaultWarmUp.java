@@ -71,8 +71,8 @@ public final class FaultWarmUp {
           Stream.generate(commonItems::toBuilder)
               .limit(clusterState.getRoster().getDomainCount())
               .toList();
-      for (int object = 0; object < cluster.getObjectCount(); object++) {
-        addJoins(clusterState.getGroup(object), payloads);
+      for (int shard = 0; shard < cluster.getInitialShards().size(); shard++) {
+        addJoins(clusterState.getGroup(shard), payloads);
       }
       long logTimeMs = ++commitIndex * commitIntervalMs;
       List<DomainBlock> blocks = new ArrayList<>();
@@ -93,7 +93,7 @@ public final class FaultWarmUp {
   }
 
   private void addJoins(Group group, List<Payload.Builder> payloads) {
-    int object = group.getView().getObject();
+    int shard = group.getView().getShard();
     Checkpoint checkpoint = group.getCheckpointsList().getLast();
     int quota = cluster.getPayloadLimits().getQuota(PayloadSection.JOINS, clusterState.getRoster());
     for (Member candidate : group.getCandidatesList()) {
@@ -109,7 +109,7 @@ public final class FaultWarmUp {
           .setCopyId(candidate.getReplicaId())
           .setCheckpointHeight(checkpoint.getHeight())
           .setCheckpointStateRoot(checkpoint.getStateRoot())
-          .setHeight(clusterState.getHead(object).getHeight())
+          .setHeight(clusterState.getHead(shard).getHeight())
           .setCheckpointOrderHash(checkpoint.getOrderHash());
     }
   }

@@ -28,19 +28,19 @@ public final class SnapshotReader {
     record = Messages.parseTrusted(StateRecord.parser(), state);
   }
 
-  /** Returns the object's newest checkpoint that no member can still dispute. */
-  public Checkpoint getSettledCheckpoint(int object) {
-    return new CheckpointSet(record.getGroups(object)).getFinal();
+  /** Returns the shard's newest checkpoint that no member can still dispute. */
+  public Checkpoint getSettledCheckpoint(int shard) {
+    return new CheckpointSet(record.getGroups(shard)).getFinal();
   }
 
-  public View getView(int object) {
-    return record.getGroups(object).getViews().getViewsList().getLast();
+  public View getView(int shard) {
+    return record.getGroups(shard).getViews().getViewsList().getLast();
   }
 
-  /** Returns the hosts of the object's members, candidates and former members, in that order. */
-  public List<Integer> listGroupHosts(int object) {
-    GroupRecord group = record.getGroups(object);
-    List<Member> replicas = new ArrayList<>(getView(object).getMembersList());
+  /** Returns the hosts of the shard's members, candidates and former members, in that order. */
+  public List<Integer> listGroupHosts(int shard) {
+    GroupRecord group = record.getGroups(shard);
+    List<Member> replicas = new ArrayList<>(getView(shard).getMembersList());
     group.getCandidatesList().forEach(candidate -> replicas.add(candidate.getMember()));
     group.getFormerMembersList().forEach(former -> replicas.add(former.getMember()));
     group.getFormerLearnersList().forEach(former -> replicas.add(former.getMember()));
@@ -48,8 +48,8 @@ public final class SnapshotReader {
   }
 
   /** Returns the group size that operators have set, which a growing group has not reached. */
-  public int getTargetCount(int object) {
-    return record.getGroups(object).getPlacement().getTargetCount();
+  public int getTargetCount(int shard) {
+    return record.getGroups(shard).getPlacement().getTargetCount();
   }
 
   /** Returns the active domains whose corroborated exclusion waits for operators. */

@@ -7,8 +7,8 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.ShardLearners;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
@@ -16,17 +16,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * Five domains have a copy of each of 12 objects. Hosts 1 to 3 of domain 0 start with four each.
- */
+/** Five domains have a copy of each of 12 shards. Hosts 1 to 3 of domain 0 start with four each. */
 class BalancerTest {
   private static final int ADDED_HOST = 20;
 
   private RepairModel model = createModel(Limits.MAX_PROTOCOL_VERSION);
   private LogDriver driver = model.driver;
   private final List<List<Integer>> initialDomains = listDomains();
-  private final int hotObject = driver.clusterState.getPlacedObjects(1).nextSetBit(0);
-  private final IntUnaryOperator unevenLoad = object -> object == hotObject ? 60 : 1;
+  private final int hotShard = driver.clusterState.getPlacedShards(1).nextSetBit(0);
+  private final IntUnaryOperator unevenLoad = shard -> shard == hotShard ? 60 : 1;
 
   @BeforeEach
   void clearRecords() {
@@ -34,13 +32,13 @@ class BalancerTest {
   }
 
   @Test
-  void aSustainedHotObjectLosesItsNeighborsAndNoObjectChangesItsDomains() {
+  void aSustainedHotShardLosesItsNeighborsAndNoShardChangesItsDomains() {
     runLoad(50, unevenLoad);
     assertThat(driver.records).isEmpty();
 
     runLoad(200, unevenLoad);
 
-    assertThat(driver.clusterState.getPlacedObjects(1).stream()).containsExactly(hotObject);
+    assertThat(driver.clusterState.getPlacedShards(1).stream()).containsExactly(hotShard);
     assertThat(driver.getRemovalCauses()).containsOnly(Cause.CAUSE_DISPLACED);
     driver.records.clear();
     runLoad(100, unevenLoad);
@@ -59,9 +57,9 @@ class BalancerTest {
 
   @Test
   void noLoadGivesAHostMoreThanFourThirdsOfItsShare() {
-    int otherHotObject = driver.clusterState.getPlacedObjects(2).nextSetBit(0);
+    int otherHotShard = driver.clusterState.getPlacedShards(2).nextSetBit(0);
 
-    runLoad(200, object -> object == hotObject || object == otherHotObject ? 60 : 1);
+    runLoad(200, shard -> shard == hotShard || shard == otherHotShard ? 60 : 1);
 
     assertThat(countCopies(3)).isEqualTo(6);
   }
@@ -95,9 +93,9 @@ class BalancerTest {
     driver.transferMs = 3_000;
     addHost();
 
-    for (int object = 0; object < 8; object++) {
+    for (int shard = 0; shard < 8; shard++) {
       Member replica =
-          Views.listHolders(driver.clusterState.getGroup(object)).stream()
+          Views.listHolders(driver.clusterState.getGroup(shard)).stream()
               .filter(holder -> holder.getDomain() == 4)
               .findFirst()
               .orElseThrow();
@@ -109,17 +107,17 @@ class BalancerTest {
   }
 
   @Test
-  void aRecoveryCancelsTheMoveOfItsOwnObject() {
-    int object = startMove();
+  void aRecoveryCancelsTheMoveOfItsOwnShard() {
+    int shard = startMove();
     Member member =
-        driver.getMembers(object).stream()
+        driver.getMembers(shard).stream()
             .filter(other -> other.getDomain() != 0)
             .findFirst()
             .orElseThrow();
 
     driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
 
-    model.runUntil(() -> !driver.clusterState.getPlacedObjects(ADDED_HOST).get(object), 2_500);
+    model.runUntil(() -> !driver.clusterState.getPlacedShards(ADDED_HOST).get(shard), 2_500);
   }
 
   @Test
@@ -128,7 +126,7 @@ class BalancerTest {
     driver = model.driver;
     driver.transferMs = 9_000;
     runLoadUntil(() -> countSuccessors() > 0, 70_000);
-    Member other = driver.getMembers(hotObject).getLast();
+    Member other = driver.getMembers(hotShard).getLast();
 
     driver.getPayload(other.getDomain()).addResignedReplicaIds(other.getReplicaId());
 
@@ -139,9 +137,9 @@ class BalancerTest {
 
   @Test
   void theCertifiedStateListsASuccessorApartFromTheLearners() {
-    int object = startMove();
+    int shard = startMove();
 
-    ObjectLearners learners = driver.machine.createSnapshot().globalState().getLearners(object);
+    ShardLearners learners = driver.machine.createSnapshot().globalState().getLearners(shard);
 
     assertThat(learners.getSuccessorHostsList()).containsExactly(ADDED_HOST);
     assertThat(learners.getIncompleteHostsList()).isEmpty();
@@ -149,9 +147,9 @@ class BalancerTest {
 
   @Test
   void aMemberDoesNotEscapeComplaintsByAMove() {
-    int object = startMove();
+    int shard = startMove();
 
-    driver.addComplaints(driver.getMembers(object).getFirst(), 2);
+    driver.addComplaints(driver.getMembers(shard).getFirst(), 2);
     driver.applyCommit();
 
     assertThat(countCopies(ADDED_HOST)).isZero();
@@ -159,10 +157,10 @@ class BalancerTest {
 
   @Test
   void aSuccessorEndsWhenItsHostEntersPurgatoryEvenIfItJoinsInThatCommit() {
-    int object = startMove();
-    Member successor = Views.findReplicaOn(driver.clusterState.getGroup(object), ADDED_HOST);
+    int shard = startMove();
+    Member successor = Views.findReplicaOn(driver.clusterState.getGroup(shard), ADDED_HOST);
 
-    driver.getPayload(0).addJoins(driver.createJoin(object, successor));
+    driver.getPayload(0).addJoins(driver.createJoin(shard, successor));
     driver.getPayload(0).addHostReportsBuilder().setHost(ADDED_HOST).setDown(true);
     driver.applyCommit();
 
@@ -178,16 +176,16 @@ class BalancerTest {
             .setObjects(12, 4)
             .setCapacity(20)
             .setProtocolVersion(protocolVersion)
-            // Objects with different pins have no copysets.
+            // Shards with different pins have no copysets.
             .customizeGenesis(genesis -> genesis.getObjectsBuilder(0).addPinnedDomains(0)));
   }
 
-  /** Returns the object that moves to the added host. Each transfer then takes at least 9 s. */
+  /** Returns the shard that moves to the added host. Each transfer then takes at least 9 s. */
   private int startMove() {
     driver.transferMs = 9_000;
     addHost();
     model.runUntil(() -> countCopies(ADDED_HOST) > 0, 70_000);
-    return driver.clusterState.getPlacedObjects(ADDED_HOST).nextSetBit(0);
+    return driver.clusterState.getPlacedShards(ADDED_HOST).nextSetBit(0);
   }
 
   private void addHost() {
@@ -198,7 +196,7 @@ class BalancerTest {
     assertThat(changes.applyChange(change)).isEmpty();
   }
 
-  /** After each commit, every domain must have its one holder of each object, in the same role. */
+  /** After each commit, every domain must have its one holder of each shard, in the same role. */
   private void runLoad(int secondCount, IntUnaryOperator kibPerSecond) {
     for (int commit = 0; commit < 10 * secondCount; commit++) {
       if (commit % 10 == 0) {
@@ -220,7 +218,7 @@ class BalancerTest {
         timeoutMs);
   }
 
-  /** Each object has one other copy in each of the five domains. */
+  /** Each shard has one other copy in each of the five domains. */
   private long countSuccessors() {
     return model
         .streamGroups()
@@ -237,6 +235,6 @@ class BalancerTest {
   }
 
   private int countCopies(int host) {
-    return driver.clusterState.getPlacedObjects(host).cardinality();
+    return driver.clusterState.getPlacedShards(host).cardinality();
   }
 }

@@ -34,7 +34,7 @@ class BroadRepairTest {
     model.driver.transferMs = 300;
     model.driver.getPayload(0).addDrainRequestsBuilder().setHost(0).setDraining(true);
     model.runFor(10_000);
-    assertThat(model.driver.clusterState.getPlacedObjects(0).cardinality()).isZero();
+    assertThat(model.driver.clusterState.getPlacedShards(0).cardinality()).isZero();
 
     model.driver.getPayload(0).addDrainRequestsBuilder().setHost(0).setDraining(false);
 

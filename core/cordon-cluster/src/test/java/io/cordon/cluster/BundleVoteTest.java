@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two objects of seven members in seven domains: a batch needs five votes. */
+/** Two shards of seven members in seven domains: a batch needs five votes. */
 class BundleVoteTest {
   private final LogDriver driver =
       new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(2, 7));

@@ -18,22 +18,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConfigRetentionTest {
-  private static final int OBJECT_COUNT = 12;
+  private static final int SHARD_COUNT = 12;
 
   @Test
-  void earlierConfigurationsOfIdleObjectsAreLimitedFromProtocolVersion3() {
+  void earlierConfigurationsOfIdleShardsAreLimitedFromProtocolVersion3() {
     LogDriver driver =
         new LogDriver(
             TestCluster.newBuilder()
                 .setProtocolVersion(2)
                 .setDomains(4, 1)
-                .setObjects(OBJECT_COUNT, 4));
+                .setObjects(SHARD_COUNT, 4));
     ChangeDriver changes = new ChangeDriver(driver);
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      int firstId = 1_000 * (object + 1);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      int firstId = 1_000 * (shard + 1);
       assertThat(changes.applyChange(createChange(IntStream.range(firstId, firstId + 750))))
           .isEmpty();
-      driver.orderBatch(object);
+      driver.orderBatch(shard);
     }
     assertThat(driver.machine.createSnapshot().state().size()).isGreaterThan(3 << 20);
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Groups of four in 13 domains: f is 4, so the members alone could delete their object. */
+/** Groups of four in 13 domains: f is 4, so the members alone could delete their shard. */
 class ConfirmedHoldersTest {
   private static final int DOMAIN_COUNT = 13;
   private static final int MAX_FAULTY = 4;
@@ -28,7 +28,7 @@ class ConfirmedHoldersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
-  void anUpgradedObjectOrdersNothingUntilAFifthDomainHasItsState(int oldVersion) {
+  void anUpgradedShardOrdersNothingUntilAFifthDomainHasItsState(int oldVersion) {
     driver = new LogDriver(createCluster().setProtocolVersion(oldVersion));
     driver.joinFilter = _ -> false;
     driver.runFor(1_000);
@@ -40,7 +40,7 @@ class ConfirmedHoldersTest {
   }
 
   @Test
-  void anUpgradeWithCompleteLearnersDoesNotStopTheObject() {
+  void anUpgradeWithCompleteLearnersDoesNotStopTheShard() {
     driver = new LogDriver(createCluster().setProtocolVersion(4));
     driver.runFor(1_000);
     assertThat(tryOrderBatch(0)).isTrue();
@@ -52,14 +52,14 @@ class ConfirmedHoldersTest {
   }
 
   @Test
-  void anImportedObjectOrdersNothingUntilAFifthDomainHasItsState() {
-    startImportedObject();
+  void anImportedShardOrdersNothingUntilAFifthDomainHasItsState() {
+    startImportedShard();
 
     assertOrderingResumesWithOneLearner();
   }
 
   @Test
-  void aRestoredObjectOrdersNothingUntilAFifthDomainHasItsState() {
+  void aRestoredShardOrdersNothingUntilAFifthDomainHasItsState() {
     driver = LogDriver.startGroup(DOMAIN_COUNT, 1, MAX_FAULTY);
     driver.joinFilter = _ -> false;
     Views.listHolders(getGroup()).forEach(this::resignReplica);
@@ -94,7 +94,7 @@ class ConfirmedHoldersTest {
   }
 
   @Test
-  void aRiseOfFByOneDoesNotStopTheObject() {
+  void aRiseOfFByOneDoesNotStopTheShard() {
     driver = LogDriver.startGroup(4, 1, 3);
     driver.joinFilter = _ -> false;
 
@@ -104,7 +104,7 @@ class ConfirmedHoldersTest {
   }
 
   @Test
-  void theLossOfAllLearnersDoesNotStopTheObject() {
+  void theLossOfAllLearnersDoesNotStopTheShard() {
     driver = LogDriver.startGroup(DOMAIN_COUNT, 1, MAX_FAULTY);
     driver.joinFilter = _ -> false;
     getGroup().getCandidatesList().forEach(this::resignReplica);
@@ -116,7 +116,7 @@ class ConfirmedHoldersTest {
 
   @Test
   void operatorsCanWaiveTheWait() {
-    startImportedObject();
+    startImportedShard();
     assertThat(tryOrderBatch(0)).isFalse();
 
     acceptLoss(1);
@@ -149,7 +149,7 @@ class ConfirmedHoldersTest {
     return TestCluster.newBuilder().setDomains(DOMAIN_COUNT, 1).setObjects(1, MAX_FAULTY);
   }
 
-  private void startImportedObject() {
+  private void startImportedShard() {
     driver =
         new LogDriver(
             createCluster()
@@ -174,9 +174,9 @@ class ConfirmedHoldersTest {
   }
 
   /** All members vote, and endorsers supply the remaining storage votes. */
-  private boolean tryOrderBatch(int object) {
-    Batch batch = driver.createBatch(object, driver.getMembers(object).getFirst());
-    driver.addVotes(batch, driver.getMembers(object));
+  private boolean tryOrderBatch(int shard) {
+    Batch batch = driver.createBatch(shard, driver.getMembers(shard).getFirst());
+    driver.addVotes(batch, driver.getMembers(shard));
     driver.runFor(1_000);
     return driver.entries.stream()
         .anyMatch(entry -> entry.getBatchDigest().equals(MessageDigests.hashBatch(batch)));
@@ -206,9 +206,9 @@ class ConfirmedHoldersTest {
     assertThat(changes.applyChange(change)).isEmpty();
   }
 
-  private void acceptLoss(int objectCount) {
+  private void acceptLoss(int shardCount) {
     OperatorChange.Builder change = OperatorChange.newBuilder();
-    IntStream.range(0, objectCount).forEach(change::addAllowLossOfObjects);
+    IntStream.range(0, shardCount).forEach(change::addAllowLossOfObjects);
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
   }
 

@@ -12,13 +12,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The reference shape loses domains, and each transfer takes 6 s. */
 class CopysetRepairTest {
-  private static final int OBJECT_COUNT = 300;
+  private static final int SHARD_COUNT = 300;
 
   private final LogDriver driver =
       new LogDriver(
           TestCluster.newBuilder()
               .setDomains(40, 10)
-              .setObjects(OBJECT_COUNT, 7)
+              .setObjects(SHARD_COUNT, 7)
               .setCapacity(45)
               .customizeGenesis(HostSelectionTest::keepThreeStandbys));
 
@@ -42,6 +42,6 @@ class CopysetRepairTest {
   }
 
   private Stream<Group> streamGroups() {
-    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.clusterState::getGroup);
+    return IntStream.range(0, SHARD_COUNT).mapToObj(driver.clusterState::getGroup);
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The initial placement of 300 objects of 7 replicas on 40 domains of 10 hosts. */
+/** The initial placement of 300 shards of 7 replicas on 40 domains of 10 hosts. */
 class CopysetTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -31,8 +31,7 @@ class CopysetTest {
     List<List<Integer>> copysets =
         IntStream.range(0, 300)
             .mapToObj(
-                object ->
-                    placement.listInitialHolders(object).stream().map(Member::getHost).toList())
+                shard -> placement.listInitialHolders(shard).stream().map(Member::getHost).toList())
             .distinct()
             .toList();
 

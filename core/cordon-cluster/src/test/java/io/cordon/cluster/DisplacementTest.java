@@ -173,7 +173,7 @@ class DisplacementTest {
     List<Member> members =
         IntStream.range(0, 20)
             .boxed()
-            .flatMap(object -> driver.getMembers(object).stream())
+            .flatMap(shard -> driver.getMembers(shard).stream())
             .filter(other -> other.getDomain() == 0)
             .toList();
 
@@ -259,7 +259,7 @@ class DisplacementTest {
     Map<Integer, Member> members = new TreeMap<>();
     IntStream.range(0, 20)
         .boxed()
-        .flatMap(object -> driver.getMembers(object).stream())
+        .flatMap(shard -> driver.getMembers(shard).stream())
         .filter(other -> other.getDomain() == domain)
         .forEach(other -> members.put(other.getHost(), other));
     return List.copyOf(members.values());
@@ -292,13 +292,13 @@ class DisplacementTest {
 
   private long countMembers(int host) {
     return IntStream.range(0, 20)
-        .filter(object -> Views.findByHost(driver.getMembers(object), host) != null)
+        .filter(shard -> Views.findByHost(driver.getMembers(shard), host) != null)
         .count();
   }
 
   private long countReplicas(int host) {
     return IntStream.range(0, 20)
-        .filter(object -> Views.isPlacedOn(driver.clusterState.getGroup(object), host))
+        .filter(shard -> Views.isPlacedOn(driver.clusterState.getGroup(shard), host))
         .count();
   }
 }

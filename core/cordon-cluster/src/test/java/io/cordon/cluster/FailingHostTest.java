@@ -8,7 +8,7 @@ import io.cordon.protocol.proto.Member;
 import org.junit.jupiter.api.Test;
 
 /**
- * Host 3, of domain 0, runs, but its disk fails. Each of the 7 domains has a copy of each object.
+ * Host 3, of domain 0, runs, but its disk fails. Each of the 7 domains has a copy of each shard.
  */
 class FailingHostTest {
   private static final int HOST = 3;
@@ -55,7 +55,7 @@ class FailingHostTest {
   }
 
   private int countReplicas() {
-    return driver.clusterState.getPlacedObjects(HOST).cardinality();
+    return driver.clusterState.getPlacedShards(HOST).cardinality();
   }
 
   private void resignHolders() {

@@ -15,7 +15,7 @@ class FaultWarmUpTest {
   @CsvSource({"40, 300, 7, 21, 1, 300", "4, 1, 4, 3, 1, 0", "1, 1, 1, 0, 0, 0"})
   void itConvictsExcludesAndReplaces(
       int domainCount,
-      int objectCount,
+      int shardCount,
       int replicaCount,
       int purgatoryCount,
       int epoch,
@@ -23,22 +23,22 @@ class FaultWarmUpTest {
     Genesis genesis =
         TestCluster.newBuilder()
             .setDomains(domainCount, 3)
-            .setObjects(objectCount, replicaCount)
+            .setObjects(shardCount, replicaCount)
             .build()
             .getGenesis();
     LocalClusterState clusterState = FaultWarmUp.simulateFaults(genesis);
     assertThat(clusterState.getGlobalState().getPurgatoryList()).hasSize(purgatoryCount);
     assertThat(clusterState.getRoster().getEpoch()).isEqualTo(epoch);
     assertThat(
-            IntStream.range(0, objectCount)
+            IntStream.range(0, shardCount)
                 .map(
-                    object ->
+                    shard ->
                         (int)
-                            clusterState.getGroup(object).getView().getMembersList().stream()
+                            clusterState.getGroup(shard).getView().getMembersList().stream()
                                 .filter(
                                     member ->
                                         member.getReplicaId()
-                                            > ReplicaIds.createReplicaId(object, replicaCount))
+                                            > ReplicaIds.createReplicaId(shard, replicaCount))
                                 .count())
                 .sum())
         .isGreaterThanOrEqualTo(minJoinCount);

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * "Protocol versions" in CONTRIBUTING.md.
  */
 class GoldenReplayTest {
-  private static final int OBJECT_COUNT = 4;
+  private static final int SHARD_COUNT = 4;
 
   private LogDriver driver;
   private ByteString outputDigest = ByteString.EMPTY;
@@ -33,7 +33,7 @@ class GoldenReplayTest {
             TestCluster.newBuilder()
                 .setProtocolVersion(version)
                 .setDomains(10, 2)
-                .setObjects(OBJECT_COUNT, 5));
+                .setObjects(SHARD_COUNT, 5));
     driver.transferMs = 700;
     runCommits(60);
     Member member = driver.getMembers(0).getFirst();
@@ -63,7 +63,7 @@ class GoldenReplayTest {
     runCommits(30);
     driver.logTimeMs += 10_000;
     runCommits(400);
-    runCommits(OBJECT_COUNT); // Leaves each object a height above its checkpoint while it is idle.
+    runCommits(SHARD_COUNT); // Leaves each shard a height above its checkpoint while it is idle.
     driver.runFor(5_000);
     for (boolean clockAhead : List.of(true, false)) {
       List.of(0, 1, 2, 4)
@@ -91,7 +91,7 @@ class GoldenReplayTest {
 
   private void runCommits(int commitCount) {
     for (int i = 0; i < commitCount; i++) {
-      driver.orderBatch(i % OBJECT_COUNT);
+      driver.orderBatch(i % SHARD_COUNT);
       outputDigest =
           Digests.computeDigest(
               Purpose.CLUSTER_STATE,

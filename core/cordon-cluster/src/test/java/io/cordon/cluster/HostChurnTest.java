@@ -26,7 +26,7 @@ class HostChurnTest {
   private static final int HOURS_PER_MONTH = 730;
   private static final int DOMAIN_COUNT = 40;
   private static final int HOSTILE_DOMAIN_COUNT = 13;
-  private static final int OBJECT_COUNT = 100;
+  private static final int SHARD_COUNT = 100;
   private static final int REPLICA_COUNT = 7;
 
   private final Random random = new Random(1);
@@ -36,8 +36,8 @@ class HostChurnTest {
   void theAttackersShareDoesNotGrowAsItDoesWithRandomReplacement(int hostsPerDomain) {
     LogDriver driver = createDriver(hostsPerDomain);
     List<List<Member>> randomGroups = new ArrayList<>();
-    IntStream.range(0, OBJECT_COUNT)
-        .forEach(object -> randomGroups.add(new ArrayList<>(driver.getMembers(object))));
+    IntStream.range(0, SHARD_COUNT)
+        .forEach(shard -> randomGroups.add(new ArrayList<>(driver.getMembers(shard))));
     double initialShare = computeShare(randomGroups::get);
     double peakShare = initialShare;
     Map<Integer, Integer> repairHours = new TreeMap<>();
@@ -90,8 +90,8 @@ class HostChurnTest {
         new LogDriver(
             TestCluster.newBuilder()
                 .setDomains(DOMAIN_COUNT, hostsPerDomain)
-                .setObjects(OBJECT_COUNT, REPLICA_COUNT)
-                .setCapacity(OBJECT_COUNT)
+                .setObjects(SHARD_COUNT, REPLICA_COUNT)
+                .setCapacity(SHARD_COUNT)
                 .setParameters(parameters));
     driver.commitIntervalMs = HOUR_MS;
     driver.checksRestore = false;
@@ -117,11 +117,11 @@ class HostChurnTest {
 
   private static double computeShare(IntFunction<List<Member>> groups) {
     long hostileCount =
-        IntStream.range(0, OBJECT_COUNT)
+        IntStream.range(0, SHARD_COUNT)
             .mapToObj(groups)
             .flatMap(List::stream)
             .filter(member -> member.getDomain() < HOSTILE_DOMAIN_COUNT)
             .count();
-    return (double) hostileCount / (OBJECT_COUNT * REPLICA_COUNT);
+    return (double) hostileCount / (SHARD_COUNT * REPLICA_COUNT);
   }
 }

@@ -13,10 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seven domains of three hosts. Domain 0 has its members on the hosts 1 and 2. */
 class HostComplaintsTest {
-  private static final int OBJECT_COUNT = 20;
+  private static final int SHARD_COUNT = 20;
 
   private final LogDriver driver =
-      new LogDriver(TestCluster.newBuilder().setDomains(7, 3).setObjects(OBJECT_COUNT, 5));
+      new LogDriver(TestCluster.newBuilder().setDomains(7, 3).setObjects(SHARD_COUNT, 5));
 
   @BeforeEach
   void waitForGracePeriod() {
@@ -57,7 +57,7 @@ class HostComplaintsTest {
   }
 
   private List<Member> listMembers(int host) {
-    return IntStream.range(0, OBJECT_COUNT)
+    return IntStream.range(0, SHARD_COUNT)
         .mapToObj(driver::getMembers)
         .flatMap(List::stream)
         .filter(member -> member.getHost() == host)

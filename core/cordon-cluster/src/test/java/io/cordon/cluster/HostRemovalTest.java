@@ -64,7 +64,7 @@ class HostRemovalTest {
   }
 
   @Test
-  void theHostsOfAnObjectWithoutAQuorumAreRemovedOnlyIfOperatorsAcceptItsLoss() {
+  void theHostsOfAShardWithoutAQuorumAreRemovedOnlyIfOperatorsAcceptItsLoss() {
     OperatorChange.Builder change = createRemoval(convictMembers());
 
     assertThat(applyChange(change)).startsWith("object 0 has 0 members and needs 3");
@@ -94,7 +94,7 @@ class HostRemovalTest {
 
   @Test
   void formerMembersAreRemovedOnlyAfterACheckpointOfALaterView() {
-    // With learners, the former members would stay holders of the object.
+    // With learners, the former members would stay holders of the shard.
     driver = LogDriver.startGroup(4, 2, 4, LogDriver.createCopyParameters(1));
     List<Member> members = driver.getMembers(0);
     driver.stallingDomains.add(members.getFirst().getDomain());

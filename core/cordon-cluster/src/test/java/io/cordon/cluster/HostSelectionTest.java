@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Placement on the reference shape: 40 domains of 10 hosts, and 300 objects of 7 replicas. */
+/** Placement on the reference shape: 40 domains of 10 hosts, and 300 shards of 7 replicas. */
 class HostSelectionTest {
-  private static final int OBJECT_COUNT = 300;
+  private static final int SHARD_COUNT = 300;
   private static final int REPLICA_COUNT = 7;
 
   private LogDriver driver;
@@ -103,7 +103,7 @@ class HostSelectionTest {
     driver.runFor(20_000);
     assertThat(
             IntStream.range(0, 3)
-                .map(host -> driver.clusterState.getPlacedObjects(host).cardinality()))
+                .map(host -> driver.clusterState.getPlacedShards(host).cardinality()))
         .containsExactly(1, 0, 11);
   }
 
@@ -157,7 +157,7 @@ class HostSelectionTest {
     driver =
         new LogDriver(
             builder
-                .setObjects(OBJECT_COUNT, REPLICA_COUNT)
+                .setObjects(SHARD_COUNT, REPLICA_COUNT)
                 .setParameters(LogDriver.createCopyParameters(REPLICA_COUNT + 1)));
     driver.checksRestore = false;
     driver.runFor(6_000);
@@ -190,7 +190,7 @@ class HostSelectionTest {
   }
 
   private Stream<Group> streamGroups() {
-    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.clusterState::getGroup);
+    return IntStream.range(0, SHARD_COUNT).mapToObj(driver.clusterState::getGroup);
   }
 
   private Stream<Member> streamCopies() {

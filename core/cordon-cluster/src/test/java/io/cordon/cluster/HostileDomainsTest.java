@@ -18,12 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four of thirteen domains send random items and random bytes while the others work normally. */
 class HostileDomainsTest {
-  private static final int OBJECT_COUNT = 6;
+  private static final int SHARD_COUNT = 6;
   private static final int HOSTILE_DOMAIN_COUNT = 4;
 
   private final LogDriver driver =
       new LogDriver(
-          TestCluster.newBuilder().setDomains(13, 2).setObjects(OBJECT_COUNT, 7).setCapacity(4));
+          TestCluster.newBuilder().setDomains(13, 2).setObjects(SHARD_COUNT, 7).setCapacity(4));
   private Random random;
 
   @ParameterizedTest
@@ -34,8 +34,8 @@ class HostileDomainsTest {
       for (int domain = 0; domain < HOSTILE_DOMAIN_COUNT; domain++) {
         submitHostileItems(domain);
       }
-      int object = random.nextInt(OBJECT_COUNT);
-      driver.orderBatch(object);
+      int shard = random.nextInt(SHARD_COUNT);
+      driver.orderBatch(shard);
       assertThat(driver.getPurgatoryHosts()).allMatch(host -> host < 2 * HOSTILE_DOMAIN_COUNT);
     }
     assertThat(driver.getRemovalCauses()).contains(Cause.CAUSE_RESIGNED, Cause.CAUSE_DISPLACED);
@@ -43,10 +43,10 @@ class HostileDomainsTest {
     IntStream.range(0, HOSTILE_DOMAIN_COUNT).forEach(driver.silentDomains::add);
     driver.runUntil(
         () ->
-            IntStream.range(0, OBJECT_COUNT)
+            IntStream.range(0, SHARD_COUNT)
                 .allMatch(
-                    object ->
-                        driver.getMemberDomains(object).stream()
+                    shard ->
+                        driver.getMemberDomains(shard).stream()
                                 .filter(domain -> domain >= HOSTILE_DOMAIN_COUNT)
                                 .count()
                             == 7),
@@ -54,24 +54,24 @@ class HostileDomainsTest {
   }
 
   private void submitHostileItems(int domain) {
-    int object = random.nextInt(OBJECT_COUNT);
+    int shard = random.nextInt(SHARD_COUNT);
     Member own =
-        driver.getMembers(object).stream()
+        driver.getMembers(shard).stream()
             .filter(member -> member.getDomain() == domain)
             .findFirst()
-            .orElseGet(() -> pickReplica(object));
+            .orElseGet(() -> pickReplica(shard));
     long height =
         random.nextInt(8) == 0
             ? random.nextLong()
-            : driver.clusterState.getHead(object).getHeight() + 1 - random.nextInt(6);
+            : driver.clusterState.getHead(shard).getHeight() + 1 - random.nextInt(6);
     Payload.Builder payload = driver.getPayload(domain);
     payload
-        .addComplaintReplicaIds(pickReplica(object).getReplicaId())
+        .addComplaintReplicaIds(pickReplica(shard).getReplicaId())
         .addMissingBatchesBuilder()
         .setReplicaId(own.getReplicaId())
         .setHeight(height);
     switch (random.nextInt(150)) {
-      case 0, 1, 2, 3 -> payload.addResignedReplicaIds(pickReplica(object).getReplicaId());
+      case 0, 1, 2, 3 -> payload.addResignedReplicaIds(pickReplica(shard).getReplicaId());
       case 4 ->
           payload
               .addHostReportsBuilder()
@@ -87,14 +87,14 @@ class HostileDomainsTest {
           payload
               .addCorroborationsBuilder()
               .getWrongRootBuilder()
-              .setObject(random.nextInt(-1, 8))
+              .setShard(random.nextInt(-1, 8))
               .setHeight(height);
       case 11 -> toggleDomain(driver.stallingDomains, domain);
       case 12 -> toggleDomain(driver.lyingDomains, domain);
       case 13, 14 ->
-          payload.addJoins(driver.createJoin(object, pickReplica(object)).setHeight(height));
+          payload.addJoins(driver.createJoin(shard, pickReplica(shard)).setHeight(height));
       case 15, 16, 17, 18, 19 ->
-          payload.addVotes(LogDriver.createVote(driver.createBatch(object, own), own));
+          payload.addVotes(LogDriver.createVote(driver.createBatch(shard, own), own));
       default -> addCorruptedBlock(domain, payload.build());
     }
   }
@@ -112,9 +112,9 @@ class HostileDomainsTest {
     }
   }
 
-  private Member pickReplica(int object) {
-    List<Member> replicas = new ArrayList<>(driver.getMembers(object));
-    replicas.addAll(driver.clusterState.getGroup(object).getCandidatesList());
+  private Member pickReplica(int shard) {
+    List<Member> replicas = new ArrayList<>(driver.getMembers(shard));
+    replicas.addAll(driver.clusterState.getGroup(shard).getCandidatesList());
     return replicas.get(random.nextInt(replicas.size()));
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Domain 0 of seven gets no block committed, and others report that it is catching up. */
 class LaggingDomainTest {
-  private static final int OBJECT_COUNT = 8;
+  private static final int SHARD_COUNT = 8;
 
   private LogDriver driver = createDriver(3);
 
@@ -39,7 +39,7 @@ class LaggingDomainTest {
 
     Member member = listLaggingMembers().getFirst();
     for (int second = 0; second < 12; second++) {
-      driver.orderBatch(ReplicaIds.getObject(member.getReplicaId()));
+      driver.orderBatch(ReplicaIds.getShard(member.getReplicaId()));
       runWithReports(3, 1_000);
     }
 
@@ -83,7 +83,7 @@ class LaggingDomainTest {
             TestCluster.newBuilder()
                 .setProtocolVersion(protocolVersion)
                 .setDomains(7, 3)
-                .setObjects(OBJECT_COUNT, 5));
+                .setObjects(SHARD_COUNT, 5));
     driver.runFor(25_000);
     driver.silentDomains.add(0);
     return driver;
@@ -98,9 +98,9 @@ class LaggingDomainTest {
   }
 
   private List<Member> listLaggingMembers() {
-    return IntStream.range(0, OBJECT_COUNT)
+    return IntStream.range(0, SHARD_COUNT)
         .boxed()
-        .flatMap(object -> driver.getMembers(object).stream())
+        .flatMap(shard -> driver.getMembers(shard).stream())
         .filter(member -> member.getDomain() == 0)
         .toList();
   }

@@ -164,7 +164,7 @@ class LearnerTest {
   }
 
   @Test
-  void anObjectWithTooFewCopiesSettlesNothingAndReachesNoLimit() {
+  void aShardWithTooFewCopiesSettlesNothingAndReachesNoLimit() {
     driver.checksRestore = false;
     driver.joinFilter = learner -> domains.subList(0, 14).contains(learner.getDomain());
     for (int index = 0; index < 6_000; index++) {
@@ -174,7 +174,7 @@ class LearnerTest {
     assertThat(driver.entries).hasSize(6_001);
     assertThat(getGroup().getSettledHeight()).isOne();
     assertThat(getGroup().getCheckpoints(0).getHeight()).isOne();
-    assertThat(driver.machine.getMaxObjectItemCount()).isLessThan(100);
+    assertThat(driver.machine.getMaxShardItemCount()).isLessThan(100);
   }
 
   @Test

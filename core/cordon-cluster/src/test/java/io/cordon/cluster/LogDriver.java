@@ -125,7 +125,7 @@ public final class LogDriver {
     records.addAll(machine.getInitialRecords());
   }
 
-  /** Returns a driver of one object whose domains have all been heard and members have voted. */
+  /** Returns a driver of one shard whose domains have all been heard and members have voted. */
   static LogDriver startGroup(int domainCount, int hostsPerDomain, int replicaCount) {
     return startGroup(domainCount, hostsPerDomain, replicaCount, Limits.DEFAULT_PARAMETERS);
   }
@@ -187,12 +187,12 @@ public final class LogDriver {
     return payloads.computeIfAbsent(domain, _ -> Payload.newBuilder());
   }
 
-  List<Member> getMembers(int object) {
-    return clusterState.getGroup(object).getView().getMembersList();
+  List<Member> getMembers(int shard) {
+    return clusterState.getGroup(shard).getView().getMembersList();
   }
 
-  List<Integer> getMemberDomains(int object) {
-    return getMembers(object).stream().map(Member::getDomain).toList();
+  List<Integer> getMemberDomains(int shard) {
+    return getMembers(shard).stream().map(Member::getDomain).toList();
   }
 
   List<Integer> getPurgatoryHosts() {
@@ -208,18 +208,18 @@ public final class LogDriver {
         .toList();
   }
 
-  List<Integer> getRanking(int object) throws InvalidMessageException {
-    return Placement.createPlacement(cluster.getGenesis()).computeRanking(object);
+  List<Integer> getRanking(int shard) throws InvalidMessageException {
+    return Placement.createPlacement(cluster.getGenesis()).computeRanking(shard);
   }
 
-  Checkpoint getLatestCheckpoint(int object) {
-    return clusterState.getGroup(object).getCheckpointsList().getLast();
+  Checkpoint getLatestCheckpoint(int shard) {
+    return clusterState.getGroup(shard).getCheckpointsList().getLast();
   }
 
-  Batch createBatch(int object, Member proposer) {
+  Batch createBatch(int shard, Member proposer) {
     Batch batch =
         Batch.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .setProposerReplicaId(proposer.getReplicaId())
             .setExpiryMs(logTimeMs + 5_000)
             .addRequests(
@@ -234,7 +234,7 @@ public final class LogDriver {
     for (Member voter : voters) {
       getPayload(voter.getDomain()).addVotes(createVote(batch, voter));
     }
-    View view = clusterState.getGroup(batch.getObject()).getView();
+    View view = clusterState.getGroup(batch.getShard()).getView();
     boolean hasLearners = ProtocolFeature.LEARNERS.isEnabled(clusterState.getGlobalState());
     if (submitsEndorsements
         && Endorsements.isRequired(clusterState, view)
@@ -251,8 +251,8 @@ public final class LogDriver {
         .build();
   }
 
-  void orderBatch(int object) {
-    addVotes(createBatch(object, getMembers(object).getFirst()), getMembers(object));
+  void orderBatch(int shard) {
+    addVotes(createBatch(shard, getMembers(shard).getFirst()), getMembers(shard));
     applyCommit();
   }
 
@@ -273,27 +273,27 @@ public final class LogDriver {
         .forEach(domain -> getPayload(domain).addComplaintReplicaIds(member.getReplicaId()));
   }
 
-  OrderEntry findEntry(int object, long height) {
+  OrderEntry findEntry(int shard, long height) {
     return entries.reversed().stream()
-        .filter(item -> item.getObject() == object && item.getHeight() == height)
+        .filter(item -> item.getShard() == shard && item.getHeight() == height)
         .findFirst()
         .orElseThrow();
   }
 
   /** Returns the report that continues from the member's previous one, or from its join. */
   CheckpointReport.Builder createReport(Member member, long height, ByteString stateRoot) {
-    int object = ReplicaIds.getObject(member.getReplicaId());
-    long startHeight = Objects.requireNonNullElse(getCheckpointHeights(object).lower(height), 0L);
+    int shard = ReplicaIds.getShard(member.getReplicaId());
+    long startHeight = Objects.requireNonNullElse(getCheckpointHeights(shard).lower(height), 0L);
     Map<Long, ByteString> roots =
         reportedRoots.computeIfAbsent(member.getReplicaId(), _ -> new HashMap<>());
-    clusterState.getGroup(object).getCheckpointsList().stream()
+    clusterState.getGroup(shard).getCheckpointsList().stream()
         .filter(listed -> listed.getHeight() == startHeight)
         .forEach(listed -> roots.putIfAbsent(startHeight, listed.getStateRoot()));
     roots.put(height, stateRoot);
     return CheckpointReport.newBuilder()
         .setReplicaId(member.getReplicaId())
         .setHeight(height)
-        .setOrderHash(MessageDigests.hashOrderEntry(findEntry(object, height)))
+        .setOrderHash(MessageDigests.hashOrderEntry(findEntry(shard, height)))
         .setStateRoot(stateRoot)
         .setStartHeight(startHeight)
         .setStartStateRoot(roots.getOrDefault(startHeight, CORRECT_ROOT));
@@ -318,15 +318,15 @@ public final class LogDriver {
   void applyCommit() {
     commitIndex++;
     logTimeMs += commitIntervalMs;
-    for (int object = 0; object < cluster.getIdentity().getObjectCount(); object++) {
-      reportCheckpoints(object, clusterState.getGroup(object));
-      requestJoins(object);
+    for (int shard = 0; shard < cluster.getIdentity().getObjectCount(); shard++) {
+      reportCheckpoints(shard, clusterState.getGroup(shard));
+      requestJoins(shard);
     }
-    for (int object = 0;
-        submitsEndorsements && object < cluster.getIdentity().getObjectCount();
-        object++) {
-      endorseCheckpoints(clusterState.getGroup(object));
-      StorageVotes.answerLostBatchQuery(this, object);
+    for (int shard = 0;
+        submitsEndorsements && shard < cluster.getIdentity().getObjectCount();
+        shard++) {
+      endorseCheckpoints(clusterState.getGroup(shard));
+      StorageVotes.answerLostBatchQuery(this, shard);
     }
     List<DomainBlock> blocks = new ArrayList<>(extraBlocks);
     for (int domain : clusterState.getRoster().getActiveDomains()) {
@@ -372,7 +372,7 @@ public final class LogDriver {
       restored = ClusterStateMachine.restoreSnapshot(cluster.getIdentity(), snapshot.state());
       for (GroupUpdate group : restored.createFullUpdate().getGroupsList()) {
         assertThat(
-                clusterState.getGroup(group.getHead().getObject()).toBuilder()
+                clusterState.getGroup(group.getHead().getShard()).toBuilder()
                     .clearFormerMembers()
                     .build())
             .isEqualTo(group.getGroup().toBuilder().clearFormerMembers().build());
@@ -380,7 +380,7 @@ public final class LogDriver {
     }
   }
 
-  private void reportCheckpoints(int object, Group group) {
+  private void reportCheckpoints(int shard, Group group) {
     for (Member member : Views.listHolders(group)) {
       if (!stallingDomains.contains(member.getDomain())
           && (group.getView().getMembersList().contains(member) || joinFilter.test(member))) {
@@ -388,11 +388,11 @@ public final class LogDriver {
         Payload.Builder payload = getPayload(member.getDomain());
         long executedMs = logTimeMs - replicaLagMs.applyAsLong(member);
         for (long height :
-            getCheckpointHeights(object)
+            getCheckpointHeights(shard)
                 .tailSet(Views.getReportedHeight(group, member.getReplicaId()), false)) {
           if (payload.getCheckpointReportsCount()
                   < machine.getQuota(PayloadSection.CHECKPOINT_REPORTS)
-              && findEntry(object, height).getLogTimeMs() <= executedMs) {
+              && findEntry(shard, height).getLogTimeMs() <= executedMs) {
             payload.addCheckpointReports(createReport(member, height, root));
           }
         }
@@ -405,9 +405,9 @@ public final class LogDriver {
     if (!Endorsements.isRequired(clusterState, view)) {
       return;
     }
-    int object = view.getObject();
+    int shard = view.getShard();
     for (long height :
-        getCheckpointHeights(object).tailSet(getLatestCheckpoint(object).getHeight(), false)) {
+        getCheckpointHeights(shard).tailSet(getLatestCheckpoint(shard).getHeight(), false)) {
       List<ByteString> roots =
           view.getMembersList().stream()
               .map(
@@ -421,7 +421,7 @@ public final class LogDriver {
               root ->
                   clusterState.getRoster().getActiveDomains().stream()
                       .filter(domain -> !silentDomains.contains(domain))
-                      .filter(domain -> !getMemberDomains(object).contains(domain))
+                      .filter(domain -> !getMemberDomains(shard).contains(domain))
                       .filter(
                           domain ->
                               getPayload(domain).getCheckpointReportsCount()
@@ -429,36 +429,36 @@ public final class LogDriver {
                       .limit(
                           Endorsements.getRequiredDomainCount(clusterState.getRoster())
                               - Views.getQuorum(view))
-                      .forEach(domain -> addEndorsement(domain, object, height, root)));
+                      .forEach(domain -> addEndorsement(domain, shard, height, root)));
     }
   }
 
-  void addEndorsement(int domain, int object, long height, ByteString stateRoot) {
+  void addEndorsement(int domain, int shard, long height, ByteString stateRoot) {
     ResultHeader header =
         ResultHeader.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .setHeight(height)
-            .setOrderHash(MessageDigests.hashOrderEntry(findEntry(object, height)))
+            .setOrderHash(MessageDigests.hashOrderEntry(findEntry(shard, height)))
             .setStateRoot(stateRoot)
             .build();
     getPayload(domain).addCheckpointReports(Endorsements.createReport(header));
   }
 
-  private TreeSet<Long> getCheckpointHeights(int object) {
-    return checkpointHeights.computeIfAbsent(object, _ -> new TreeSet<>());
+  private TreeSet<Long> getCheckpointHeights(int shard) {
+    return checkpointHeights.computeIfAbsent(shard, _ -> new TreeSet<>());
   }
 
   private void recordEntry(OrderEntry entry) {
     entries.add(entry);
     if (entry.getAbandonedHeight() != 0) {
-      getCheckpointHeights(entry.getObject()).tailSet(entry.getAbandonedHeight()).clear();
+      getCheckpointHeights(entry.getShard()).tailSet(entry.getAbandonedHeight()).clear();
     } else if (entry.getCheckpoint()) {
-      getCheckpointHeights(entry.getObject()).add(entry.getHeight());
+      getCheckpointHeights(entry.getShard()).add(entry.getHeight());
     }
   }
 
-  private void requestJoins(int object) {
-    Group group = clusterState.getGroup(object);
+  private void requestJoins(int shard) {
+    Group group = clusterState.getGroup(shard);
     for (Member candidate : group.getCandidatesList()) {
       long placedMs = placedTimes.computeIfAbsent(candidate.getReplicaId(), _ -> logTimeMs);
       Payload.Builder payload = getPayload(candidate.getDomain());
@@ -470,7 +470,7 @@ public final class LogDriver {
       }
       boolean sendsJoin = joinFilter.test(candidate) && replicaLagMs.applyAsLong(candidate) == 0;
       if (sendsJoin && logTimeMs >= placedMs + transferMs) {
-        payload.addJoins(createJoin(object, candidate));
+        payload.addJoins(createJoin(shard, candidate));
       } else if ((sendsJoin || progressFilter.test(candidate))
           && ProtocolFeature.CANDIDATE_PROGRESS.isEnabled(clusterState.getGlobalState())
           && (logTimeMs - placedMs) % PROGRESS_INTERVAL_MS < commitIntervalMs) {
@@ -479,15 +479,15 @@ public final class LogDriver {
     }
   }
 
-  Join.Builder createJoin(int object, Member candidate) {
-    Checkpoint start = Views.getLastUndisputed(clusterState.getGroup(object));
+  Join.Builder createJoin(int shard, Member candidate) {
+    Checkpoint start = Views.getLastUndisputed(clusterState.getGroup(shard));
     return Join.newBuilder()
         .setReplicaId(candidate.getReplicaId())
         .setCopyId(candidate.getReplicaId())
         .setCheckpointHeight(start.getHeight())
         .setCheckpointOrderHash(start.getOrderHash())
         .setCheckpointStateRoot(start.getStateRoot())
-        .setHeight(clusterState.getHead(object).getHeight());
+        .setHeight(clusterState.getHead(shard).getHeight());
   }
 
   /** Omits the record by which a learner becomes complete, which a fault-free start also has. */

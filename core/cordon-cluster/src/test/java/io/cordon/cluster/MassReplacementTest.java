@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * another ranking.
  */
 class MassReplacementTest {
-  private static final int OBJECT_COUNT = 300;
+  private static final int SHARD_COUNT = 300;
   private static final int QUORUM = 5;
   private static final long TRANSFER_MS = 3_000;
   private static final long COMPLAINT_DELAY_MS = 4_000;
@@ -86,8 +86,7 @@ class MassReplacementTest {
     long durationMs = attack == Attack.JOIN ? 60_000 : 25_000;
     return measureLastFailureMs(
         () ->
-            IntStream.range(0, OBJECT_COUNT)
-                .allMatch(object -> countCorrectMembers(object) >= QUORUM),
+            IntStream.range(0, SHARD_COUNT).allMatch(shard -> countCorrectMembers(shard) >= QUORUM),
         durationMs);
   }
 
@@ -106,8 +105,7 @@ class MassReplacementTest {
     long recoveryMs =
         measureLastFailureMs(
             () ->
-                IntStream.range(0, OBJECT_COUNT)
-                    .allMatch(object -> countCorrectMembers(object) == 7),
+                IntStream.range(0, SHARD_COUNT).allMatch(shard -> countCorrectMembers(shard) == 7),
             /* durationMs= */ 12_000);
     assertThat(recoveryMs).isBetween(TRANSFER_MS, 10_000L);
   }
@@ -167,16 +165,15 @@ class MassReplacementTest {
     return measureLastFailureMs(
         () -> {
           IntStream.range(0, hostileCount).forEach(this::resignMembers);
-          return IntStream.range(0, OBJECT_COUNT)
-              .allMatch(object -> countCorrectMembers(object) == 7);
+          return IntStream.range(0, SHARD_COUNT).allMatch(shard -> countCorrectMembers(shard) == 7);
         },
         /* durationMs= */ 35_000);
   }
 
   private void resignMembers(int domain) {
-    IntStream.range(0, OBJECT_COUNT)
+    IntStream.range(0, SHARD_COUNT)
         .boxed()
-        .flatMap(object -> driver.getMembers(object).stream())
+        .flatMap(shard -> driver.getMembers(shard).stream())
         .filter(member -> member.getDomain() == domain)
         .limit(driver.machine.getQuota(PayloadSection.RESIGNATIONS))
         .forEach(member -> driver.getPayload(domain).addResignedReplicaIds(member.getReplicaId()));
@@ -187,7 +184,7 @@ class MassReplacementTest {
         new LogDriver(
             builder
                 .setDomains(40, 10)
-                .setObjects(OBJECT_COUNT, 7)
+                .setObjects(SHARD_COUNT, 7)
                 .setPlacementSeed(Long.getLong("placement.seed", 1))
                 .customizeGenesis(HostSelectionTest::keepThreeStandbys));
     driver.checksRestore = false;
@@ -240,9 +237,9 @@ class MassReplacementTest {
 
   private void submitComplaints() {
     List<Member> lateMembers =
-        IntStream.range(0, OBJECT_COUNT)
+        IntStream.range(0, SHARD_COUNT)
             .boxed()
-            .flatMap(object -> driver.getMembers(object).stream())
+            .flatMap(shard -> driver.getMembers(shard).stream())
             .filter(this::isHostile)
             .filter(
                 member ->
@@ -258,17 +255,17 @@ class MassReplacementTest {
   }
 
   private Stream<Member> streamCandidates() {
-    return IntStream.range(0, OBJECT_COUNT)
+    return IntStream.range(0, SHARD_COUNT)
         .boxed()
-        .flatMap(object -> driver.clusterState.getGroup(object).getCandidatesList().stream());
+        .flatMap(shard -> driver.clusterState.getGroup(shard).getCandidatesList().stream());
   }
 
   private Group getGroup(Member candidate) {
-    return driver.clusterState.getGroup(ReplicaIds.getObject(candidate.getReplicaId()));
+    return driver.clusterState.getGroup(ReplicaIds.getShard(candidate.getReplicaId()));
   }
 
-  private long countCorrectMembers(int object) {
-    return driver.getMembers(object).stream().filter(member -> !isHostile(member)).count();
+  private long countCorrectMembers(int shard) {
+    return driver.getMembers(shard).stream().filter(member -> !isHostile(member)).count();
   }
 
   private boolean isHostile(Member member) {

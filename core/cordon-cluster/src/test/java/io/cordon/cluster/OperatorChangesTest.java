@@ -304,15 +304,15 @@ class OperatorChangesTest {
         TestCluster.newBuilder().setDomains(9, 1).setObjects(1, 5).build().getGenesis().toBuilder()
             .clearObjects();
     genesis.getMembershipBuilder().getHostsBuilderList().forEach(host -> host.setCapacity(2_000));
-    for (int object = 0; object < 2_000; object++) {
+    for (int shard = 0; shard < 2_000; shard++) {
       genesis.addObjectsBuilder().setReplicaCount(5).addPinnedDomains(0);
     }
     Placement placement = Placement.createPlacement(genesis.build());
     int leadingCount = 0;
-    for (int object = 0; object < 2_000; object++) {
-      List<Integer> leaders = new ArrayList<>(placement.computeRanking(object, 10).subList(0, 5));
+    for (int shard = 0; shard < 2_000; shard++) {
+      List<Integer> leaders = new ArrayList<>(placement.computeRanking(shard, 10).subList(0, 5));
       leadingCount += leaders.remove(Integer.valueOf(9)) ? 1 : 0;
-      assertThat(leaders).startsWith(0).isSubsetOf(placement.computeRanking(object).subList(0, 5));
+      assertThat(leaders).startsWith(0).isSubsetOf(placement.computeRanking(shard).subList(0, 5));
     }
     // 4 unpinned ranks over 9 unpinned domains give 889, with a standard deviation of 22.
     assertThat(leadingCount).isBetween(800, 978);

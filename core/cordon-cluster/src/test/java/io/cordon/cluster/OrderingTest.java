@@ -13,10 +13,10 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
+import io.cordon.protocol.proto.ShardQuery;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -59,10 +59,10 @@ class OrderingTest {
     driver.applyCommit();
 
     OrderQuery query =
-        OrderQuery.newBuilder().addObjects(ObjectQuery.newBuilder().addHeights(height)).build();
+        OrderQuery.newBuilder().addShards(ShardQuery.newBuilder().addHeights(height)).build();
     assertThat(
             Long.bitCount(
-                driver.machine.answerQuery(0, query).getObjects(0).getHeights(0).getVoterMask()))
+                driver.machine.answerQuery(0, query).getShards(0).getHeights(0).getVoterMask()))
         .isEqualTo(5);
   }
 
@@ -183,10 +183,10 @@ class OrderingTest {
   void aDomainThatVotesForInventedBatchesInEveryGroupKeepsBoundedOpenVotes() {
     LogDriver wide = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(50, 7));
     for (int step = 0; step < 24; step++) {
-      for (int object = 0; object < 50; object++) {
-        for (Member member : wide.getMembers(object)) {
+      for (int shard = 0; shard < 50; shard++) {
+        for (Member member : wide.getMembers(shard)) {
           for (int i = 0; member.getDomain() == 0 && i < 3; i++) {
-            wide.addVotes(wide.createBatch(object, member), List.of(member));
+            wide.addVotes(wide.createBatch(shard, member), List.of(member));
           }
         }
       }
@@ -233,7 +233,7 @@ class OrderingTest {
   }
 
   @Test
-  void anIdleObjectGetsOneCheckpointThatCoversItsLastWrite() {
+  void anIdleShardGetsOneCheckpointThatCoversItsLastWrite() {
     driver.orderBatch(0);
     driver.orderBatch(0);
     assertThat(driver.entries.getLast().getCheckpoint()).isFalse();
@@ -347,7 +347,7 @@ class OrderingTest {
 
   @ParameterizedTest
   @CsvSource({"false, 200, 200", "true, 8, 16"})
-  void anObjectIsThrottledOnlyWhileAMemberIsFarBehind(boolean behind, int minCount, int maxCount) {
+  void aShardIsThrottledOnlyWhileAMemberIsFarBehind(boolean behind, int minCount, int maxCount) {
     if (behind) {
       driver.stallingDomains.add(members.getLast().getDomain());
     }

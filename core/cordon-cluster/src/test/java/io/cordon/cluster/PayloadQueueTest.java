@@ -37,7 +37,7 @@ class PayloadQueueTest {
   }
 
   @Test
-  void aDomainThatEveryObjectPinsCanReportAllItsReplicasInNineRounds() {
+  void aDomainThatEveryShardPinsCanReportAllItsReplicasInNineRounds() {
     TestCluster cluster =
         TestCluster.newBuilder()
             .setDomains(40, 1)
@@ -45,7 +45,7 @@ class PayloadQueueTest {
             .setCapacity(300)
             .customizeGenesis(
                 genesis ->
-                    genesis.getObjectsBuilderList().forEach(object -> object.addPinnedDomains(0)))
+                    genesis.getObjectsBuilderList().forEach(shard -> shard.addPinnedDomains(0)))
             .build();
 
     int quota =

@@ -15,16 +15,13 @@ final class PlacementInvariants {
     LocalClusterState clusterState = driver.clusterState;
     int[] loads = new int[clusterState.getRoster().getHostCount()];
     List<Integer> purgatoryHosts = driver.getPurgatoryHosts();
-    for (int object = 0; object < driver.cluster.getIdentity().getObjectCount(); object++) {
-      assertThat(new HashSet<>(driver.getMemberDomains(object)))
-          .hasSize(driver.getMembers(object).size());
-      driver.getMembers(object).forEach(member -> loads[member.getHost()]++);
-      assertThat(clusterState.getGroup(object).getCandidatesList())
+    for (int shard = 0; shard < driver.cluster.getIdentity().getObjectCount(); shard++) {
+      assertThat(new HashSet<>(driver.getMemberDomains(shard)))
+          .hasSize(driver.getMembers(shard).size());
+      driver.getMembers(shard).forEach(member -> loads[member.getHost()]++);
+      assertThat(clusterState.getGroup(shard).getCandidatesList())
           .noneMatch(candidate -> purgatoryHosts.contains(candidate.getHost()));
-      clusterState
-          .getGroup(object)
-          .getCandidatesList()
-          .forEach(member -> loads[member.getHost()]++);
+      clusterState.getGroup(shard).getCandidatesList().forEach(member -> loads[member.getHost()]++);
     }
     for (int host = 0; host < loads.length; host++) {
       boolean eligible =

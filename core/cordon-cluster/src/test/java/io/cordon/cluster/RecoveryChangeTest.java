@@ -3,7 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The change of {@code cordon service recover}, for an object with one uncertified height. */
+/** The change of {@code cordon service recover}, for a shard with one uncertified height. */
 class RecoveryChangeTest {
   private final LogDriver driver =
       new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(1, 5));
@@ -70,35 +70,35 @@ class RecoveryChangeTest {
   }
 
   @Test
-  void aNewUnfencedMemberVoidsNoRecoveryOfAFrozenObject() {
+  void aNewUnfencedMemberVoidsNoRecoveryOfAFrozenShard() {
     OperatorChange.Builder change = prepareRecovery();
     List<Member> members = driver.getMembers(0);
     Member hostile = members.getLast();
     driver.getPayload(hostile.getDomain()).addResignedReplicaIds(hostile.getReplicaId());
     driver.runUntil(() -> !members.containsAll(driver.getMembers(0)), 10_000);
     driver.orderBatch(0);
-    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeObject());
+    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeShard());
 
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
-    assertThat(driver.clusterState.getGlobalState().getFrozenObjectsList()).isEmpty();
+    assertThat(driver.clusterState.getGlobalState().getFrozenShardsList()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void aRecoveryIsRefusedAfterItsFreezeHasEnded(boolean freezesAgain) {
     OperatorChange.Builder change = prepareRecovery();
-    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeObject());
+    change.getActionsBuilder(0).getAbandonHeightsBuilder().setExpectedFreezeId(freezeShard());
     applyAction(OperatorAction.newBuilder().setUnfreezeObject(0));
     if (freezesAgain) {
-      freezeObject();
+      freezeShard();
     }
 
     assertThat(new ChangeDriver(driver).applyChange(change)).contains("has ended");
   }
 
-  private long freezeObject() {
+  private long freezeShard() {
     applyAction(OperatorAction.newBuilder().setFreezeObject(0));
-    return FrozenObjects.getFreezeId(driver.clusterState.getGlobalState(), 0);
+    return FrozenShards.getFreezeId(driver.clusterState.getGlobalState(), 0);
   }
 
   private void applyAction(OperatorAction.Builder action) {

@@ -60,7 +60,7 @@ class RemovalBudgetTest {
   }
 
   @Test
-  void anIdleObjectSettlesACheckpointAfterTheRemovalOfADomainWithoutACopy() {
+  void anIdleShardSettlesACheckpointAfterTheRemovalOfADomainWithoutACopy() {
     OperatorChange.Builder change = OperatorChange.newBuilder();
     change.addActionsBuilder().setRemoveDomain("d%02d".formatted(listEndorserDomains().getFirst()));
     long height = driver.clusterState.getHead(0).getHeight();
@@ -167,7 +167,7 @@ class RemovalBudgetTest {
   }
 
   private void commitStorageVote(Batch batch, int domain) {
-    Member endorser = Member.newBuilder().setReplicaId(batch.getObject()).build();
+    Member endorser = Member.newBuilder().setReplicaId(batch.getShard()).build();
     driver.getPayload(domain).addVotes(LogDriver.createVote(batch, endorser));
     driver.runFor(500);
   }

@@ -84,7 +84,7 @@ class RemovalDelayTest {
   }
 
   @Test
-  void anObjectWithoutEnoughOtherCopiesKeepsOrdering() {
+  void aShardWithoutEnoughOtherCopiesKeepsOrdering() {
     driver = LogDriver.startGroupWithLearners(13, 2, 4, 2);
     List<Member> onlyLearners = driver.clusterState.getGroup(0).getCandidatesList();
     submitChange(createRemoval(onlyLearners.getFirst()));
@@ -95,7 +95,7 @@ class RemovalDelayTest {
   }
 
   @Test
-  void aCrashOfAnotherHolderStopsTheObjectOnlyBriefly() {
+  void aCrashOfAnotherHolderStopsTheShardOnlyBriefly() {
     driver = LogDriver.startGroup(4, 2, 4);
     List<Member> runningMembers = driver.getMembers(0).subList(0, 3);
     driver.orderBatch(0);
@@ -128,7 +128,7 @@ class RemovalDelayTest {
   }
 
   @Test
-  void aReadyObjectThatNeedsTheDepartingHostAgainIsNoLongerReady() {
+  void aReadyShardThatNeedsTheDepartingHostAgainIsNoLongerReady() {
     driver = new LogDriver(TestCluster.newBuilder().setDomains(4, 2).setObjects(2, 4));
     driver.runFor(5_000);
     List<Member> members = driver.getMembers(0);
@@ -141,7 +141,7 @@ class RemovalDelayTest {
     Batch blockedBatch = voteForBatch(members.subList(0, 3));
     driver.runUntil(() -> isOrdered(blockedBatch), 1_500);
 
-    // The returning domain reports only object 1.
+    // The returning domain reports only shard 1.
     driver.stallingDomains.clear();
     driver.replicaLagMs = member -> member.equals(members.getLast()) ? 10_000 : 0;
     driver.runFor(1_000);
@@ -198,7 +198,7 @@ class RemovalDelayTest {
     assertThat(tryOrderBatch(learners.subList(0, 2))).isTrue();
   }
 
-  /** Returns an endorser of object 0 that is no standby, in a domain without a copy. */
+  /** Returns an endorser of shard 0 that is no standby, in a domain without a copy. */
   private Member findEndorser() {
     Roster roster = driver.clusterState.getRoster();
     List<Integer> domains = new ArrayList<>(roster.getActiveDomains());

@@ -41,12 +41,12 @@ final class RepairModel {
   }
 
   /** The capacity is the default: three times a host's share. */
-  static TestCluster.Builder configureCluster(int hostsPerDomain, int objectCount) {
+  static TestCluster.Builder configureCluster(int hostsPerDomain, int shardCount) {
     return TestCluster.newBuilder()
         .setDomains(40, hostsPerDomain)
-        .setObjects(objectCount, 7)
-        .setCapacity(Math.ceilDiv(3 * objectCount, 2 * hostsPerDomain))
-        .setParameters(Limits.createDefaultParameters(objectCount))
+        .setObjects(shardCount, 7)
+        .setCapacity(Math.ceilDiv(3 * shardCount, 2 * hostsPerDomain))
+        .setParameters(Limits.createDefaultParameters(shardCount))
         .setPlacementSeed(Long.getLong("placement.seed", 1))
         .customizeGenesis(HostSelectionTest::keepThreeStandbys);
   }
@@ -70,7 +70,7 @@ final class RepairModel {
   }
 
   /**
-   * Submits the votes of all holders for one batch of each object whose {@code batchKib} is not 0.
+   * Submits the votes of all holders for one batch of each shard whose {@code batchKib} is not 0.
    */
   void submitBatches(IntUnaryOperator batchKib) {
     for (Group group :
@@ -78,16 +78,16 @@ final class RepairModel {
             .filter(
                 other ->
                     Views.hasQuorum(other.getView())
-                        && batchKib.applyAsInt(other.getView().getObject()) > 0)
+                        && batchKib.applyAsInt(other.getView().getShard()) > 0)
             .toList()) {
       List<Member> holders = Views.listHolders(group);
-      var batch = driver.createBatch(group.getView().getObject(), holders.getFirst());
+      var batch = driver.createBatch(group.getView().getShard(), holders.getFirst());
       for (Member holder : holders) {
         driver
             .getPayload(holder.getDomain())
             .addVotes(
                 LogDriver.createVote(batch, holder).toBuilder()
-                    .setBatchKib(batchKib.applyAsInt(batch.getObject())));
+                    .setBatchKib(batchKib.applyAsInt(batch.getShard())));
       }
     }
   }
@@ -105,7 +105,7 @@ final class RepairModel {
     return groups
         .flatMap(
             group -> {
-              Comparator<Integer> order = Views.createProposerOrder(group.getView().getObject());
+              Comparator<Integer> order = Views.createProposerOrder(group.getView().getShard());
               Member proposer =
                   Collections.min(
                       group.getView().getMembersList(),
@@ -151,6 +151,6 @@ final class RepairModel {
   }
 
   private Group getGroup(Member learner) {
-    return driver.clusterState.getGroup(ReplicaIds.getObject(learner.getReplicaId()));
+    return driver.clusterState.getGroup(ReplicaIds.getShard(learner.getReplicaId()));
   }
 }

@@ -108,7 +108,7 @@ class ReplacementTest {
     driver.runUntil(() -> areAllGroupsFull(driver), 29_000);
   }
 
-  /** Resignations from two hosts leave a domain eligible for the objects that it is not in. */
+  /** Resignations from two hosts leave a domain eligible for the shards that it is not in. */
   @ParameterizedTest
   @CsvSource({"10, 10000, 21000", "3, 3000, 30000"})
   void transfersForOtherGroupsDoNotKeepAnAttemptFromPassingStallingDomains(
@@ -132,20 +132,20 @@ class ReplacementTest {
 
   private static void resignAndStall(LogDriver driver, Predicate<Member> filter) {
     IntStream.range(0, 13).forEach(driver.stallingDomains::add);
-    for (int object = 0; object < 300; object++) {
-      for (Member member : driver.getMembers(object)) {
+    for (int shard = 0; shard < 300; shard++) {
+      for (Member member : driver.getMembers(shard)) {
         if (driver.stallingDomains.contains(member.getDomain()) && filter.test(member)) {
           driver.getPayload(member.getDomain()).addResignedReplicaIds(member.getReplicaId());
         }
       }
-      if (object % 30 == 29) {
+      if (shard % 30 == 29) {
         driver.applyCommit();
       }
     }
   }
 
   private static boolean areAllGroupsFull(LogDriver driver) {
-    return IntStream.range(0, 300).allMatch(object -> driver.getMembers(object).size() == 7);
+    return IntStream.range(0, 300).allMatch(shard -> driver.getMembers(shard).size() == 7);
   }
 
   @Test
@@ -263,14 +263,13 @@ class ReplacementTest {
     assertThat(
             IntStream.range(0, 300)
                 .boxed()
-                .flatMap(
-                    object -> driver.clusterState.getGroup(object).getCandidatesList().stream())
+                .flatMap(shard -> driver.clusterState.getGroup(shard).getCandidatesList().stream())
                 .collect(Collectors.groupingBy(Member::getHost, Collectors.counting()))
                 .values())
         .hasSize(39)
         .allMatch(count -> count <= HostSelector.MAX_TRANSFERS_PER_HOST);
     driver.runUntil(
-        () -> IntStream.range(0, 300).allMatch(object -> driver.getMembers(object).size() == 7),
+        () -> IntStream.range(0, 300).allMatch(shard -> driver.getMembers(shard).size() == 7),
         5_000);
   }
 

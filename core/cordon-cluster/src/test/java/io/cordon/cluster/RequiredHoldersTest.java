@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Thirteen groups of four on 13 nearly full hosts: f is 4, so settling needs six holders. */
 class RequiredHoldersTest {
   private static final int DOMAIN_COUNT = 13;
-  private static final int OBJECT_COUNT = 13;
+  private static final int SHARD_COUNT = 13;
   private static final int REQUIRED_COUNT = 6;
 
   private LogDriver driver;
@@ -27,30 +27,30 @@ class RequiredHoldersTest {
   @ValueSource(ints = {6, 7, 8, 10})
   void learnersThatResignForMemoryOnFullHostsLetNoCheckpointSettle(int capacity) {
     startCluster(capacity);
-    int object = OBJECT_COUNT - 1;
+    int shard = SHARD_COUNT - 1;
     for (int host = 0; host < DOMAIN_COUNT; host++) {
       driver.getPayload(host).addMemoryReportsBuilder().setHost(host).setCopyLimit(0);
     }
-    List<Member> learners = driver.clusterState.getGroup(object).getCandidatesList();
+    List<Member> learners = driver.clusterState.getGroup(shard).getCandidatesList();
     for (Member learner : learners) {
       Payload.Builder payload = driver.getPayload(learner.getDomain());
       payload.addResignedReplicaIds(learner.getReplicaId());
     }
     driver.joinFilter = _ -> false;
     driver.applyCommit();
-    long height = driver.clusterState.getHead(object).getHeight();
-    driver.orderBatch(object);
+    long height = driver.clusterState.getHead(shard).getHeight();
+    driver.orderBatch(shard);
     driver.runFor(30_000);
 
-    Group group = driver.clusterState.getGroup(object);
-    assertThat(driver.getLatestCheckpoint(object).getHeight()).isGreaterThan(height);
+    Group group = driver.clusterState.getGroup(shard);
+    assertThat(driver.getLatestCheckpoint(shard).getHeight()).isGreaterThan(height);
     assertThat(group.getSettledHeight()).isLessThanOrEqualTo(height);
     assertThat(group.getFormerMembersList()).isNotEmpty().containsAll(learners);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8})
-  void everyObjectGetsItsRequiredCopiesBeforeAnyGetsMore(int capacity) {
+  void everyShardGetsItsRequiredCopiesBeforeAnyGetsMore(int capacity) {
     startCluster(capacity);
 
     assertSettledWithRequiredCopies();
@@ -61,7 +61,7 @@ class RequiredHoldersTest {
     startCluster(/* capacity= */ 9);
     driver.silentDomains.addAll(driver.getMemberDomains(0));
     driver.runFor(25_000);
-    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    IntStream.range(0, SHARD_COUNT).forEach(driver::orderBatch);
     driver.runFor(25_000);
 
     assertSettledWithRequiredCopies();
@@ -75,18 +75,18 @@ class RequiredHoldersTest {
   @ExpectedFailure(
       reason = "An object without room for f + 2 copies keeps all its batches, without a bound",
       messagePattern = "objects whose batches cannot be deleted")
-  void afterTheLossOfOneFullHostEveryObjectSettles() {
+  void afterTheLossOfOneFullHostEveryShardSettles() {
     startCluster(/* capacity= */ REQUIRED_COUNT);
     driver.silentDomains.add(0);
     driver.runFor(25_000);
-    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    IntStream.range(0, SHARD_COUNT).forEach(driver::orderBatch);
     driver.runFor(60_000);
 
-    assertThat(IntStream.range(0, OBJECT_COUNT))
+    assertThat(IntStream.range(0, SHARD_COUNT))
         .filteredOn(
-            object ->
-                driver.clusterState.getGroup(object).getSettledHeight()
-                    < driver.clusterState.getHead(object).getHeight())
+            shard ->
+                driver.clusterState.getGroup(shard).getSettledHeight()
+                    < driver.clusterState.getHead(shard).getHeight())
         .as("objects whose batches cannot be deleted")
         .isEmpty();
   }
@@ -106,14 +106,14 @@ class RequiredHoldersTest {
         new LogDriver(
             TestCluster.newBuilder()
                 .setDomains(DOMAIN_COUNT, 2)
-                .setObjects(OBJECT_COUNT, 4)
+                .setObjects(SHARD_COUNT, 4)
                 .setCapacity(3));
     driver.runFor(25_000);
     OperatorChange.Builder change = OperatorChange.newBuilder();
     change.addActionsBuilder().setRemoveHost(driver.clusterState.getRoster().getHost(1).getName());
 
     assertThat(new ChangeDriver(driver).applyChange(change)).contains("capacity for 6 copies");
-    IntStream.range(0, OBJECT_COUNT).forEach(change::addAllowLossOfObjects);
+    IntStream.range(0, SHARD_COUNT).forEach(change::addAllowLossOfObjects);
     assertThat(new ChangeDriver(driver).applyChange(change)).isEmpty();
   }
 
@@ -135,7 +135,7 @@ class RequiredHoldersTest {
     for (Group group : listGroups()) {
       assertThat(Views.listHolders(group).size()).isGreaterThanOrEqualTo(REQUIRED_COUNT);
       assertThat(group.getSettledHeight())
-          .isEqualTo(driver.clusterState.getHead(group.getView().getObject()).getHeight());
+          .isEqualTo(driver.clusterState.getHead(group.getView().getShard()).getHeight());
     }
   }
 
@@ -144,14 +144,14 @@ class RequiredHoldersTest {
         new LogDriver(
             TestCluster.newBuilder()
                 .setDomains(DOMAIN_COUNT, 1)
-                .setObjects(OBJECT_COUNT, 4)
+                .setObjects(SHARD_COUNT, 4)
                 .setCapacity(capacity));
     driver.runFor(5_000);
-    IntStream.range(0, OBJECT_COUNT).forEach(driver::orderBatch);
+    IntStream.range(0, SHARD_COUNT).forEach(driver::orderBatch);
     driver.runFor(5_000);
   }
 
   private List<Group> listGroups() {
-    return IntStream.range(0, OBJECT_COUNT).mapToObj(driver.clusterState::getGroup).toList();
+    return IntStream.range(0, SHARD_COUNT).mapToObj(driver.clusterState::getGroup).toList();
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Groups that need slow domains for a quorum, and get no member in any other. */
 class SlowDomainTest {
-  private static final int OBJECT_COUNT = 12;
+  private static final int SHARD_COUNT = 12;
 
   @Test
   void aSlowDomainReplacesOnlyItsMembersWithComplaints() {
@@ -47,7 +47,7 @@ class SlowDomainTest {
   private static LogDriver startCluster(int domainCount) {
     LogDriver driver =
         new LogDriver(
-            TestCluster.newBuilder().setDomains(domainCount, 4).setObjects(OBJECT_COUNT, 4));
+            TestCluster.newBuilder().setDomains(domainCount, 4).setObjects(SHARD_COUNT, 4));
     driver.runFor(25_000);
     return driver;
   }
@@ -55,7 +55,7 @@ class SlowDomainTest {
   /** Complains about one member on each of two hosts of {@code domain}. */
   private static void addSlowComplaints(LogDriver driver, int domain, int complainantCount) {
     Map<Integer, Member> membersByHost = new TreeMap<>();
-    IntStream.range(0, OBJECT_COUNT)
+    IntStream.range(0, SHARD_COUNT)
         .mapToObj(driver::getMembers)
         .flatMap(List::stream)
         .filter(member -> member.getDomain() == domain)

@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 
 /** Groups of 9 in 10 domains lose domain 1, so each has exactly one spare domain. */
 class SpareInPurgatoryTest {
-  private static final int OBJECT_COUNT = 10;
+  private static final int SHARD_COUNT = 10;
 
   private final LogDriver driver =
-      new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(OBJECT_COUNT, 9));
+      new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(SHARD_COUNT, 9));
 
   @Test
   void theOnlySpareDomainReplacesAConvictedReplicaWithinThirtySeconds() {
@@ -71,15 +71,15 @@ class SpareInPurgatoryTest {
     driver.runUntil(() -> listMembers(1).isEmpty(), 10_000);
     driver.runFor(30_000);
 
-    assertThat(IntStream.range(0, OBJECT_COUNT).map(object -> driver.getMembers(object).size()))
+    assertThat(IntStream.range(0, SHARD_COUNT).map(shard -> driver.getMembers(shard).size()))
         .as("group sizes 30 s after the conviction")
         .containsOnly(9);
   }
 
   private List<Member> listMembers(int domain) {
-    return IntStream.range(0, OBJECT_COUNT)
+    return IntStream.range(0, SHARD_COUNT)
         .boxed()
-        .flatMap(object -> driver.getMembers(object).stream())
+        .flatMap(shard -> driver.getMembers(shard).stream())
         .filter(member -> member.getDomain() == domain)
         .toList();
   }

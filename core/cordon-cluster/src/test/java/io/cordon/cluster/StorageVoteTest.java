@@ -96,7 +96,7 @@ class StorageVoteTest {
   void inventedStorageVotesAreBoundedAndEvictNoOtherDomainsVote() {
     StorageVotes.addVotes(driver, batch, 5);
     driver.applyCommit();
-    long itemCount = driver.machine.getMaxObjectItemCount();
+    long itemCount = driver.machine.getMaxShardItemCount();
     for (int index = 0; index < 100; index++) {
       StorageVotes.addVote(
           driver,
@@ -104,7 +104,7 @@ class StorageVoteTest {
           StorageVotes.listOtherDomains(driver, 0).getLast());
     }
     driver.applyCommit();
-    assertThat(driver.machine.getMaxObjectItemCount())
+    assertThat(driver.machine.getMaxShardItemCount())
         .isEqualTo(itemCount + VoteTallies.MAX_EARLY_STORAGE_VOTES);
 
     driver.addVotes(batch, members.subList(0, 3));

@@ -12,7 +12,7 @@ final class StorageVotes {
 
   /** Adds the storage votes of the first {@code domainCount} domains without a member. */
   static void addVotes(LogDriver driver, Batch batch, int domainCount) {
-    listOtherDomains(driver, batch.getObject()).stream()
+    listOtherDomains(driver, batch.getShard()).stream()
         .limit(domainCount)
         .forEach(domain -> addVote(driver, batch, domain));
   }
@@ -22,18 +22,18 @@ final class StorageVotes {
         .getPayload(domain)
         .addVotes(
             Batches.createVote(batch, MessageDigests.hashBatch(batch))
-                .setReplicaId(batch.getObject()));
+                .setReplicaId(batch.getShard()));
   }
 
-  static List<Integer> listOtherDomains(LogDriver driver, int object) {
+  static List<Integer> listOtherDomains(LogDriver driver, int shard) {
     return driver.clusterState.getRoster().getActiveDomains().stream()
-        .filter(domain -> !driver.getMemberDomains(object).contains(domain))
+        .filter(domain -> !driver.getMemberDomains(shard).contains(domain))
         .toList();
   }
 
   /** Makes each host, except {@link LogDriver#holdingEndorserHosts}, deny storing a lost batch. */
-  static void answerLostBatchQuery(LogDriver driver, int object) {
-    if (!Endorsements.hasOpenQuery(driver.clusterState, object)) {
+  static void answerLostBatchQuery(LogDriver driver, int shard) {
+    if (!Endorsements.hasOpenQuery(driver.clusterState, shard)) {
       return;
     }
     for (int host = 0; host < driver.clusterState.getRoster().getHostCount(); host++) {
@@ -41,7 +41,7 @@ final class StorageVotes {
         driver
             .getPayload(driver.clusterState.getRoster().getDomainOf(host))
             .addMissingBatches(
-                Endorsements.createQueryAnswer(driver.clusterState.getGroup(object), host));
+                Endorsements.createQueryAnswer(driver.clusterState.getGroup(shard), host));
       }
     }
   }

@@ -54,7 +54,7 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
-  void aShortCheckpointIntervalDoesNotStopTheObject() {
+  void aShortCheckpointIntervalDoesNotStopTheShard() {
     checkOrderingContinues(
         Limits.DEFAULT_PARAMETERS.toBuilder()
             .setCheckpointIntervalMs(100)
@@ -64,7 +64,7 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
-  void aLongSuspicionTimeoutDoesNotStopABusyObject() {
+  void aLongSuspicionTimeoutDoesNotStopABusyShard() {
     checkOrderingContinues(
         Limits.DEFAULT_PARAMETERS.toBuilder()
             .setSuspicionTimeoutMs(40_000)
@@ -74,7 +74,7 @@ class UnconfirmedCheckpointTest {
   }
 
   @Test
-  void anObjectThatWouldExhaustItsCheckpointsIsOnlyThrottled() {
+  void aShardThatWouldExhaustItsCheckpointsIsOnlyThrottled() {
     Parameters parameters =
         Limits.DEFAULT_PARAMETERS.toBuilder()
             .setSuspicionTimeoutMs(40_000)

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VacancyScheduleTest {
-  private static final int OBJECT_COUNT = 12;
+  private static final int SHARD_COUNT = 12;
 
   /** All groups have the same domains, so their candidates compete for the same transfer slots. */
   @Test
@@ -22,7 +22,7 @@ class VacancyScheduleTest {
         new LogDriver(
             TestCluster.newBuilder()
                 .setDomains(domains.size() + 1, 1)
-                .setObjects(OBJECT_COUNT, domains.size())
+                .setObjects(SHARD_COUNT, domains.size())
                 .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(1).build())
                 .customizeGenesis(
                     genesis ->
@@ -32,10 +32,10 @@ class VacancyScheduleTest {
     driver.runFor(6_000);
     driver.transferMs = 1_500;
     // A tie would favor the lowest index.
-    List<Integer> objects = IntStream.range(0, OBJECT_COUNT).boxed().toList().reversed();
+    List<Integer> shards = IntStream.range(0, SHARD_COUNT).boxed().toList().reversed();
 
-    for (int object : objects) {
-      driver.getMembers(object).stream()
+    for (int shard : shards) {
+      driver.getMembers(shard).stream()
           .filter(member -> member.getDomain() == 0)
           .forEach(member -> driver.getPayload(0).addResignedReplicaIds(member.getReplicaId()));
       driver.applyCommit();
@@ -46,9 +46,9 @@ class VacancyScheduleTest {
             driver.records.stream()
                 .filter(ManagementRecord::hasCandidateChange)
                 .map(record -> record.getCandidateChange().getCandidate().getReplicaId())
-                .map(ReplicaIds::getObject)
+                .map(ReplicaIds::getShard)
                 .distinct())
-        .containsExactlyElementsOf(objects);
+        .containsExactlyElementsOf(shards);
   }
 
   @Test

@@ -108,7 +108,7 @@ final class Accuser {
       WrongRoot wrongRoot =
           new ExecutionDispute(context.host().cluster(), evidence.getWrongExecution())
               .describeWrongRoot();
-      if (canVoidCheckpoint(wrongRoot) && !isDisputingCheckpoint(wrongRoot.getObject())) {
+      if (canVoidCheckpoint(wrongRoot) && !isDisputingCheckpoint(wrongRoot.getShard())) {
         addAccusation(claim.setWrongRoot(wrongRoot), evidence);
       }
     }
@@ -130,9 +130,9 @@ final class Accuser {
         .anyMatch(claim -> roster.getDomainOf(claim.getAccusedHost()) == domain);
   }
 
-  boolean isDisputingCheckpoint(int object) {
+  boolean isDisputingCheckpoint(int shard) {
     return accusations.keySet().stream()
-        .anyMatch(claim -> claim.hasWrongRoot() && claim.getWrongRoot().getObject() == object);
+        .anyMatch(claim -> claim.hasWrongRoot() && claim.getWrongRoot().getShard() == shard);
   }
 
   int getAccusationCount() {
@@ -285,25 +285,25 @@ final class Accuser {
       return context.isObsolete(claim);
     }
     WrongRoot wrongRoot = claim.getWrongRoot();
-    Group group = context.clusterState().getGroup(wrongRoot.getObject());
+    Group group = context.clusterState().getGroup(wrongRoot.getShard());
     int host = context.host().host();
     // Without a replica the checkpoints are not current, and after a restart they can be older.
     boolean hasReplica =
         Views.isPlacedOn(group, host)
             || Views.findByHost(group.getFormerMembersList(), host) != null;
     return !hasReplica
-        || (context.clusterState().getHead(wrongRoot.getObject()).getHeight()
+        || (context.clusterState().getHead(wrongRoot.getShard()).getHeight()
                 >= wrongRoot.getHeight()
             && !canVoidCheckpoint(wrongRoot));
   }
 
   /** Other wrong roots are not relayed, so one liar in many groups costs one verification. */
   private boolean canVoidCheckpoint(WrongRoot wrongRoot) {
-    if (!context.host().cluster().isKnownObject(wrongRoot.getObject())) {
+    if (!context.host().cluster().isPossibleShard(wrongRoot.getShard())) {
       return false;
     }
     List<Checkpoint> checkpoints =
-        context.clusterState().getGroup(wrongRoot.getObject()).getCheckpointsList();
+        context.clusterState().getGroup(wrongRoot.getShard()).getCheckpointsList();
     return checkpoints.stream()
             .anyMatch(
                 checkpoint ->

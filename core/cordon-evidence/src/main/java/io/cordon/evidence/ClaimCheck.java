@@ -89,16 +89,16 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     }
   }
 
-  /** No history has a header of an object that does not exist. */
+  /** No history has a header of a shard that does not exist. */
   private static boolean hasFutureView(Evidence evidence, List<Group> groups) {
     SignedHeader header =
         evidence.hasConflictingHeaders()
             ? evidence.getConflictingHeaders().getFirst()
             : evidence.getOrderContradiction().getHeader();
-    int object = header.getHeader().getObject();
-    return Integer.compareUnsigned(object, groups.size()) < 0
+    int shard = header.getHeader().getShard();
+    return Integer.compareUnsigned(shard, groups.size()) < 0
         && EvidenceVerifier.listOrderViews(evidence).stream()
-            .anyMatch(view -> Views.isFutureView(groups.get(object), view));
+            .anyMatch(view -> Views.isFutureView(groups.get(shard), view));
   }
 
   private static ClaimCheck createFailure(OfferStatus status, boolean isHostile, WorkMeter meter) {

@@ -33,10 +33,10 @@ public final class EvidenceBuilders {
   }
 
   /**
-   * Builds the evidence from the heads of all objects.
+   * Builds the evidence from the heads of all shards.
    *
    * @param heads the leaves of the certificate's heads root
-   * @param entries from the header's height, or the entry that marks it, to the object's head, both
+   * @param entries from the header's height, or the entry that marks it, to the shard's head, both
    *     included
    */
   public static Evidence buildOrderContradiction(
@@ -44,9 +44,9 @@ public final class EvidenceBuilders {
       CommitCertificate certificate,
       List<OrderHead> heads,
       List<OrderEntry> entries) {
-    int object = header.getHeader().getObject();
-    MerklePath headPath = MessageDigests.buildHeadsTree(heads).createPath(object);
-    return buildOrderContradiction(header, certificate, heads.get(object), headPath, entries);
+    int shard = header.getHeader().getShard();
+    MerklePath headPath = MessageDigests.buildHeadsTree(heads).createPath(shard);
+    return buildOrderContradiction(header, certificate, heads.get(shard), headPath, entries);
   }
 
   public static Evidence buildOrderContradiction(

@@ -84,9 +84,9 @@ public final class EvidenceRelay {
     return accuser.isAccusing(domain);
   }
 
-  /** Returns whether this host is relaying evidence against a checkpoint of {@code object}. */
-  public boolean isDisputingCheckpoint(int object) {
-    return accuser.isDisputingCheckpoint(object);
+  /** Returns whether this host is relaying evidence against a checkpoint of {@code shard}. */
+  public boolean isDisputingCheckpoint(int shard) {
+    return accuser.isDisputingCheckpoint(shard);
   }
 
   /** Handles untrusted bytes from the channel EVIDENCE. */

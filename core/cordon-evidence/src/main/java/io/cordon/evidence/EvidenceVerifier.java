@@ -76,7 +76,7 @@ public final class EvidenceVerifier {
 
   /**
    * Decodes untrusted bytes in bounded memory. They must be canonical, as in an exclusion record,
-   * because the limit of objects depends on their size.
+   * because the limit of shards depends on their size.
    */
   public static Evidence parseEvidence(ByteString bytes) throws InvalidMessageException {
     EvidenceLimits.checkLimit("evidence size", bytes.size(), EvidenceLimits.MAX_EVIDENCE_BYTES);
@@ -172,7 +172,7 @@ public final class EvidenceVerifier {
       claim
           .clearOrderView()
           .getDisputedMemberBuilder()
-          .setObject(header.getHeader().getObject())
+          .setShard(header.getHeader().getShard())
           .setReplicaId(header.getSignature().getReplicaId());
     }
     return claim;
@@ -274,10 +274,10 @@ public final class EvidenceVerifier {
     boolean marked =
         entry.getHeight() < header.getHeight()
             && entry.getMarkedHeaderDigest().equals(MessageDigests.hashResultHeader(header));
-    if (entry.getObject() != header.getObject()
+    if (entry.getShard() != header.getShard()
         || (entry.getHeight() != header.getHeight() && !marked)) {
       throw new InvalidMessageException(
-          "the first entry is not height %d of object %d", header.getHeight(), header.getObject());
+          "the first entry is not height %d of shard %d", header.getHeight(), header.getShard());
     }
     if (entry.getView() == header.getView()
         && MessageDigests.hashOrderEntry(entry).equals(header.getOrderHash())) {
@@ -375,8 +375,8 @@ public final class EvidenceVerifier {
       throws InvalidMessageException {
     if (first.getSignature().getHost() != second.getSignature().getHost()
         || first.getSignature().getReplicaId() != second.getSignature().getReplicaId()
-        || first.getHeader().getObject() != second.getHeader().getObject()) {
-      throw new InvalidMessageException("headers are not of one host, replica id and object");
+        || first.getHeader().getShard() != second.getHeader().getShard()) {
+      throw new InvalidMessageException("headers are not of one host, replica id and shard");
     }
   }
 

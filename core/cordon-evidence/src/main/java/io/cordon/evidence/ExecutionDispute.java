@@ -53,7 +53,7 @@ final class ExecutionDispute {
     if (evidence.hasDisputedReport()) {
       CheckpointReport report = evidence.getDisputedReport().getReport();
       return WrongRoot.newBuilder()
-          .setObject(evidence.getEntriesCount() == 0 ? 0 : evidence.getEntries(0).getObject())
+          .setShard(evidence.getEntriesCount() == 0 ? 0 : evidence.getEntries(0).getShard())
           .setHeight(report.getHeight())
           .setStateRoot(report.getStateRoot())
           .setOrderHash(report.getOrderHash())
@@ -64,15 +64,15 @@ final class ExecutionDispute {
     ResultHeader disputed = evidence.getDisputed().getHeader();
     WrongRoot.Builder wrongRoot =
         WrongRoot.newBuilder()
-            .setObject(disputed.getObject())
+            .setShard(disputed.getShard())
             .setHeight(disputed.getHeight())
             .setStateRoot(disputed.getStateRoot())
             .setOrderHash(disputed.getOrderHash());
     if (findStatedStart() instanceof Checkpoint start) {
       wrongRoot.setStartHeight(start.getHeight()).setStartStateRoot(start.getStateRoot());
-    } else if (disputed.getHeight() == 1 && cluster.isKnownObject(disputed.getObject())) {
-      wrongRoot.setStartStateRoot(
-          cluster.getGenesis().getObjects(disputed.getObject()).getInitialStateRoot());
+    } else if (disputed.getHeight() == 1
+        && Integer.compareUnsigned(disputed.getShard(), cluster.getInitialShards().size()) < 0) {
+      wrongRoot.setStartStateRoot(cluster.getInitialShards().get(disputed.getShard()).stateRoot());
     } else {
       wrongRoot
           .setStartHeight(disputed.getHeight() - 1)
@@ -103,7 +103,7 @@ final class ExecutionDispute {
     OrderChains.verifyChain(
         entries,
         OrderHead.newBuilder()
-            .setObject(disputed.getObject())
+            .setShard(disputed.getShard())
             .setHeight(disputed.getHeight())
             .setOrderHash(disputed.getOrderHash())
             .build());

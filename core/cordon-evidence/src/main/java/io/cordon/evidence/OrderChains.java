@@ -23,10 +23,10 @@ final class OrderChains {
     for (OrderEntry entry : entries.reversed()) {
       if (height < 1
           || entry.getHeight() != height
-          || entry.getObject() != head.getObject()
+          || entry.getShard() != head.getShard()
           || !MessageDigests.hashOrderEntry(entry).equals(orderHash)) {
         throw new InvalidMessageException(
-            "order entry at height %d of object %d is not in the chain", height, head.getObject());
+            "order entry at height %d of shard %d is not in the chain", height, head.getShard());
       }
       orderHash = entry.getPreviousOrderHash();
       height--;

@@ -48,9 +48,9 @@ record RelayContext(
   /** A liar can sign under the replica id of another host. */
   private boolean isCurrentMember(Corroboration claim) {
     DisputedMember disputed = claim.getDisputedMember();
-    return host.cluster().isKnownObject(disputed.getObject())
+    return host.cluster().isPossibleShard(disputed.getShard())
         && Views.hasMember(
-            clusterState.getGroup(disputed.getObject()).getView(),
+            clusterState.getGroup(disputed.getShard()).getView(),
             claim.getAccusedHost(),
             disputed.getReplicaId());
   }

@@ -23,7 +23,7 @@ class CancelledExclusionTest {
   @BeforeEach
   void submitAccusation() {
     appendEpoch(membership -> membership.getDomainsBuilder(REMOVED_DOMAIN).setRemoved(true));
-    cluster.setViewNumber(/* object= */ 0, 1_000);
+    cluster.setViewNumber(/* shard= */ 0, 1_000);
     ObjectHistory history = new ObjectHistory(cluster.keys, 0, 2);
     var evidence =
         history

@@ -38,12 +38,12 @@ class EvidenceRelayTest {
   void fiftyAccusersCostOneVerificationInEachOfFortyDomains() throws InvalidMessageException {
     RelayCluster large = new RelayCluster(40, 10, 1);
     List<Evidence> proofs = new ArrayList<>();
-    for (int object = 0; object < 50; object++) {
-      proofs.add(new ObjectHistory(large.keys, object, 1).proveWrongRoot(390 + object % 10));
+    for (int shard = 0; shard < 50; shard++) {
+      proofs.add(new ObjectHistory(large.keys, shard, 1).proveWrongRoot(390 + shard % 10));
     }
     long verificationsBefore = large.keys.getIdentity().getVerificationCount();
-    for (int object = 0; object < 50; object++) {
-      large.getRelay(object * 7).submitAccusation(proofs.get(object));
+    for (int shard = 0; shard < 50; shard++) {
+      large.getRelay(shard * 7).submitAccusation(proofs.get(shard));
     }
     assertThat(large.waitUntilExcluded(39, 100)).isTrue();
     large.simulation.runForMs(10_000);
@@ -230,17 +230,17 @@ class EvidenceRelayTest {
     cluster.getRelay(0).submitAccusation(history.proveConflict(LIAR));
     assertThat(cluster.waitUntilExcluded(LIAR_DOMAIN, 100)).isTrue();
     cluster.submissions.clear();
-    for (int object = 0; object < 4; object++) {
-      ObjectHistory captured = new ObjectHistory(cluster.keys, object, 1);
-      // The checkpoint of object 3 is correct, so its wrong root voids nothing.
+    for (int shard = 0; shard < 4; shard++) {
+      ObjectHistory captured = new ObjectHistory(cluster.keys, shard, 1);
+      // The checkpoint of shard 3 is correct, so its wrong root voids nothing.
       ResultHeader.Builder certified =
-          object == 3 ? captured.getHeader(4) : captured.getHeader(4).setStateRoot(OTHER_DIGEST);
-      cluster.setCheckpoints(object, 0, List.of(captured.getHeader(2), certified));
+          shard == 3 ? captured.getHeader(4) : captured.getHeader(4).setStateRoot(OTHER_DIGEST);
+      cluster.setCheckpoints(shard, 0, List.of(captured.getHeader(2), certified));
       cluster.getRelay(0).submitAccusation(captured.proveWrongRoot(LIAR));
     }
     cluster.simulation.runForMs(1_000);
     assertThat(cluster.submissions.keySet())
-        .map(claim -> claim.getWrongRoot().getObject())
+        .map(claim -> claim.getWrongRoot().getShard())
         .containsExactlyInAnyOrder(0, 1, 2);
     assertThat(cluster.submissions.values()).containsOnly(Set.of(0, 1, 2));
 
@@ -250,7 +250,7 @@ class EvidenceRelayTest {
     cluster.submissions.clear();
     cluster.simulation.runForMs(10_000);
     assertThat(cluster.submissions.keySet())
-        .map(claim -> claim.getWrongRoot().getObject())
+        .map(claim -> claim.getWrongRoot().getShard())
         .containsExactlyInAnyOrder(1, 2);
   }
 

@@ -215,12 +215,12 @@ class EvidenceVerifierTest {
     assertInvalid(
         history.proveContradiction(HOST, history.getHeader(3).setView(1), 1),
         "1 valid attestations");
-    Evidence.Builder otherObject =
+    Evidence.Builder otherShard =
         history.proveContradiction(HOST, history.getHeader(3), 2).toBuilder();
-    otherObject
+    otherShard
         .getOrderContradictionBuilder()
-        .setHeader(history.signHeader(HOST, history.getHeader(3).setObject(1).setView(1)));
-    assertInvalid(otherObject.build(), "first entry");
+        .setHeader(history.signHeader(HOST, history.getHeader(3).setShard(1).setView(1)));
+    assertInvalid(otherShard.build(), "first entry");
     Evidence.Builder evidence =
         history.proveContradiction(HOST, history.getHeader(3), 2).toBuilder();
     evidence.getOrderContradictionBuilder().removeEntries(0);

@@ -22,7 +22,7 @@ class GrownClusterEvidenceTest {
           Epochs.appendEpoch(
               cluster.keys, cluster.chain, next -> next.getDomainsBuilder(6).setRemoved(removed));
     }
-    cluster.setViewNumber(/* object= */ 0, 1_000);
+    cluster.setViewNumber(/* shard= */ 0, 1_000);
     ObjectHistory history = new ObjectHistory(cluster.keys, 0, 2);
     Evidence.Builder evidence =
         history

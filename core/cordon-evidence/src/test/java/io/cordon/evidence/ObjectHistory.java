@@ -27,7 +27,7 @@ import io.cordon.protocol.proto.WrongExecution;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The correct execution of one object, and the means to sign true and false headers of it. */
+/** The correct execution of one shard, and the means to sign true and false headers of it. */
 final class ObjectHistory {
   static final int HEIGHT_COUNT = 6;
   static final ByteString OTHER_DIGEST = ByteString.copyFromUtf8("x".repeat(32));
@@ -38,25 +38,25 @@ final class ObjectHistory {
   private final List<ResultHeader> headers = new ArrayList<>();
   private final BatchExecutor executor;
 
-  ObjectHistory(TestCluster cluster, int object, int requestsPerBatch) {
-    this(cluster, object, requestsPerBatch, /* isolatesRequests= */ false);
+  ObjectHistory(TestCluster cluster, int shard, int requestsPerBatch) {
+    this(cluster, shard, requestsPerBatch, /* isolatesRequests= */ false);
   }
 
-  ObjectHistory(TestCluster cluster, int object, int requestsPerBatch, boolean isolatesRequests) {
+  ObjectHistory(TestCluster cluster, int shard, int requestsPerBatch, boolean isolatesRequests) {
     this.cluster = cluster;
     ClusterIdentity identity = cluster.getIdentity();
     executor = new BatchExecutor(identity, new RequestAuthenticator(identity));
     ClientDirectory clients =
         new ClientDirectory(cluster.getGenesis(), identity.getInitialConfig());
-    ByteString orderHash = identity.computeInitialOrderHash(object);
+    ByteString orderHash = identity.computeInitialOrderHash(shard);
     for (int height = 1; height <= HEIGHT_COUNT; height++) {
-      Batch.Builder batch = Batch.newBuilder().setObject(object);
+      Batch.Builder batch = Batch.newBuilder().setShard(shard);
       for (int i = 0; i < requestsPerBatch; i++) {
         ByteString id = Digests.encodeLong(height * 1000L + i);
         batch.addRequests(
             cluster.signRequest(
                 Request.newBuilder()
-                    .setObject(object)
+                    .setObject(shard)
                     .setRequestId(id)
                     .setPayload(id)
                     .setDeadlineMs(height + 2)
@@ -64,7 +64,7 @@ final class ObjectHistory {
       }
       OrderEntry entry =
           OrderEntry.newBuilder()
-              .setObject(object)
+              .setShard(shard)
               .setHeight(height)
               .setPreviousOrderHash(orderHash)
               .setBatchDigest(MessageDigests.hashBatch(batch.build()))
@@ -129,7 +129,7 @@ final class ObjectHistory {
   }
 
   /**
-   * Compares {@code header} with the order of object 0, which {@code attesterCount} domains attest.
+   * Compares {@code header} with the order of shard 0, which {@code attesterCount} domains attest.
    */
   Evidence proveContradiction(int host, ResultHeader.Builder header, int attesterCount) {
     List<OrderHead> heads =

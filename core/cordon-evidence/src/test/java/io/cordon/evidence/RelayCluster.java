@@ -181,12 +181,10 @@ final class RelayCluster {
         .send(receiver, Channel.EVIDENCE, message);
   }
 
-  /**
-   * Makes {@code member} the object's only member, and certifies {@code headers} as checkpoints.
-   */
-  void setCheckpoints(int object, int member, List<ResultHeader.Builder> headers) {
+  /** Makes {@code member} the shard's only member, and certifies {@code headers} as checkpoints. */
+  void setCheckpoints(int shard, int member, List<ResultHeader.Builder> headers) {
     GroupUpdate.Builder update = GroupUpdate.newBuilder();
-    update.getHeadBuilder().setObject(object).setHeight(ObjectHistory.HEIGHT_COUNT);
+    update.getHeadBuilder().setShard(shard).setHeight(ObjectHistory.HEIGHT_COUNT);
     update.getGroupBuilder().getViewBuilder().addMembersBuilder().setHost(member);
     for (ResultHeader.Builder header : headers) {
       update
@@ -200,9 +198,9 @@ final class RelayCluster {
     publishUpdate();
   }
 
-  void setViewNumber(int object, long viewNumber) {
+  void setViewNumber(int shard, long viewNumber) {
     GroupUpdate.Builder update = GroupUpdate.newBuilder();
-    update.getHeadBuilder().setObject(object);
+    update.getHeadBuilder().setShard(shard);
     update.getGroupBuilder().getViewBuilder().setNumber(viewNumber);
     groups.add(update.build());
     publishUpdate();

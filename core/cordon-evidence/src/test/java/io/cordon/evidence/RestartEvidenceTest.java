@@ -43,7 +43,7 @@ class RestartEvidenceTest {
 
     assertThat(cluster.waitUntilExcluded(ACCUSED_DOMAIN, 5_000)).isFalse();
 
-    cluster.setViewNumber(/* object= */ 0, LATER_VIEW);
+    cluster.setViewNumber(/* shard= */ 0, LATER_VIEW);
     assertThat(cluster.waitUntilExcluded(ACCUSED_DOMAIN, 10_000)).isTrue();
   }
 
@@ -65,6 +65,6 @@ class RestartEvidenceTest {
 
   private void renumberViews() {
     cluster.restartView = RESTART_VIEW;
-    cluster.setViewNumber(/* object= */ 0, RESTART_VIEW);
+    cluster.setViewNumber(/* shard= */ 0, RESTART_VIEW);
   }
 }

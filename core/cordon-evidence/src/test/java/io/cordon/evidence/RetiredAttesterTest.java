@@ -23,7 +23,7 @@ class RetiredAttesterTest {
 
   @BeforeEach
   void setViewNumber() {
-    cluster.setViewNumber(/* object= */ 0, 1_000);
+    cluster.setViewNumber(/* shard= */ 0, 1_000);
   }
 
   @Test

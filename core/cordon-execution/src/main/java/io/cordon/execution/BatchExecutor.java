@@ -62,7 +62,7 @@ public final class BatchExecutor {
         clients.getConfigDigest().equals(entry.getConfigDigest()),
         "height %d of object %d names another configuration",
         entry.getHeight(),
-        entry.getObject());
+        entry.getShard());
     BatchRun run = new BatchRun(state, entry, clients, service);
     boolean callsService = !UnusedService.isSufficient(clients.getConfig().getService(), batch);
     if (callsService) {
@@ -86,7 +86,7 @@ public final class BatchExecutor {
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
         ResultHeader.newBuilder()
-            .setObject(entry.getObject())
+            .setShard(entry.getShard())
             .setView(entry.getView())
             .setHeight(entry.getHeight())
             .setOrderHash(MessageDigests.hashOrderEntry(entry))
@@ -168,7 +168,7 @@ public final class BatchExecutor {
 
     void startRecording() {
       if (entry.getRecordsChanges()) {
-        recorder = new ChangeRecorder(state, cluster.getClusterId(), entry.getObject());
+        recorder = new ChangeRecorder(state, cluster.getClusterId(), entry.getShard());
         usedUnits += recorder.getUsedUnits();
       }
     }
@@ -188,9 +188,8 @@ public final class BatchExecutor {
       try {
         caller =
             entry.getAuthenticated()
-                ? RequestAuthenticator.checkRequest(
-                    signedRequest.getRequest(), entry.getObject(), clients)
-                : authenticator.verifyRequest(signedRequest, digest, entry.getObject(), clients);
+                ? authenticator.checkRequest(signedRequest.getRequest(), entry.getShard(), clients)
+                : authenticator.verifyRequest(signedRequest, digest, entry.getShard(), clients);
       } catch (InvalidMessageException e) {
         return createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index);
       }

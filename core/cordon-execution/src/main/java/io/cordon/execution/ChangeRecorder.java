@@ -81,7 +81,7 @@ final class ChangeRecorder {
     }
     ChangeBlock block =
         ChangeChains.startBlock(startHead, entry.getLogTimeMs())
-            .setObject(entry.getObject())
+            .setObject(entry.getShard())
             .setHeight(entry.getHeight())
             .addAllChanges(changes)
             .setService(service)

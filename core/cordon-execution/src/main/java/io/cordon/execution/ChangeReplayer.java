@@ -107,7 +107,7 @@ public final class ChangeReplayer {
     BatchState overlay = pending.createOverlay();
     OrderEntry entry =
         OrderEntry.newBuilder()
-            .setObject(object)
+            .setShard(object)
             .setHeight(block.getHeight())
             .setLogTimeMs(block.getLogTimeMs())
             .build();

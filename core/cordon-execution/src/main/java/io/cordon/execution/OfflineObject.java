@@ -45,7 +45,7 @@ public final class OfflineObject {
   /** Returns the status and payload. A request that fails changes nothing. */
   public Result executeCall(Service service, Call call) {
     OrderEntry entry =
-        OrderEntry.newBuilder().setObject(call.object()).setLogTimeMs(call.logTimeMs()).build();
+        OrderEntry.newBuilder().setShard(call.object()).setLogTimeMs(call.logTimeMs()).build();
     long retentionMs = ExpiryHorizon.findRetentionMs(service, call.version()).orElse(0);
     ServiceCall serviceCall =
         new ServiceCall(

@@ -48,18 +48,21 @@ public final class RequestAuthenticator {
     return new RequestAuthenticator(cluster, true);
   }
 
-  /** Returns the client that signed a request for {@code object}. The deadline is not checked. */
-  public Client verifyRequest(SignedRequest signedRequest, int object, ClientDirectory clients)
+  /**
+   * Returns the client that signed a request in a batch of {@code shard}. The deadline is not
+   * checked.
+   */
+  public Client verifyRequest(SignedRequest signedRequest, int shard, ClientDirectory clients)
       throws InvalidMessageException {
     ByteString digest = MessageDigests.hashRequest(signedRequest.getRequest());
-    return verifyRequest(signedRequest, digest, object, clients);
+    return verifyRequest(signedRequest, digest, shard, clients);
   }
 
   /** {@code digest} is that of the request. */
   public Client verifyRequest(
-      SignedRequest signedRequest, ByteString digest, int object, ClientDirectory clients)
+      SignedRequest signedRequest, ByteString digest, int shard, ClientDirectory clients)
       throws InvalidMessageException {
-    Client client = checkRequest(signedRequest.getRequest(), object, clients);
+    Client client = checkRequest(signedRequest.getRequest(), shard, clients);
     if (!trustsSignatures) {
       findSigningKey(signedRequest, digest, client);
     }
@@ -86,12 +89,17 @@ public final class RequestAuthenticator {
     throw new InvalidMessageException("signature of client %d is invalid", client.getId());
   }
 
-  /** Returns the active client that a well-formed request names. It authenticates nothing. */
-  public static Client checkRequest(Request request, int object, ClientDirectory clients)
+  /**
+   * Returns the active client that a well-formed request names. It authenticates nothing. Where
+   * shards can split, any object is well-formed, because only execution knows the owner.
+   */
+  public Client checkRequest(Request request, int shard, ClientDirectory clients)
       throws InvalidMessageException {
-    if (request.getObject() != object) {
+    if (cluster.hasObjectDirectories()) {
+      checkRange("object", request.getObject(), 0, cluster.getObjectCount() - 1);
+    } else if (request.getObject() != shard) {
       throw new InvalidMessageException(
-          "request is for object %d, expected %d", request.getObject(), object);
+          "request is for object %d, expected %d", request.getObject(), shard);
     }
     checkRange("request_id size", request.getRequestId().size(), 1, Limits.MAX_REQUEST_ID_BYTES);
     checkRange("payload size", request.getPayload().size(), 0, Limits.MAX_REQUEST_PAYLOAD_BYTES);

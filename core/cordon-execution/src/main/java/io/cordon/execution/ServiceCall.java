@@ -246,7 +246,7 @@ final class ServiceCall implements BudgetedContext {
 
   @Override
   public int getObjectIndex() {
-    return orderEntry.getObject();
+    return orderEntry.getShard();
   }
 
   @Override

@@ -2,16 +2,17 @@ package io.cordon.node;
 
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Metrics;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Publishes a host's copy of the cluster state as metrics. */
 final class ClusterGauges {
@@ -20,7 +21,6 @@ final class ClusterGauges {
   static void registerGauges(
       HostContext context, LocalClusterState clusterState, FeedSubscriber feed, Standby standby) {
     Metrics metrics = context.environment().getMetrics();
-    int objectCount = context.cluster().getObjectCount();
     metrics.registerGauge("commit_index", "The last commit applied.", clusterState::getCommitIndex);
     metrics.registerGauge(
         "commit_age_milliseconds",
@@ -42,7 +42,11 @@ final class ClusterGauges {
     metrics.registerGauge(
         "frozen_objects",
         "Objects that refuse requests until operators recover or unfreeze them.",
-        () -> clusterState.getGlobalState().getFrozenObjectsCount());
+        () ->
+            countObjects(
+                clusterState,
+                view ->
+                    FrozenShards.getFreezeId(clusterState.getGlobalState(), view.getShard()) != 0));
     metrics.registerGauge(
         "purgatory_hosts",
         "Hosts in purgatory.",
@@ -50,24 +54,19 @@ final class ClusterGauges {
     metrics.registerGauge(
         "degraded_objects",
         "Objects with fewer members than configured.",
-        () ->
-            countViews(clusterState, objectCount, v -> v.getMembersCount() < v.getReplicaCount()));
+        () -> countObjects(clusterState, v -> v.getMembersCount() < v.getReplicaCount()));
     metrics.registerGauge(
         "underreplicated_objects",
         "Objects with fewer than f + 2 complete copies, although their copy count is at least that.",
-        () -> countUnderreplicatedObjects(context.cluster().getParameters(), clusterState));
+        () -> countUnderreplicatedShards(context.cluster().getParameters(), clusterState));
     metrics.registerGauge(
         "growing_objects",
         "Objects that have not reached the size of set_replicas yet; 0 unless this host is a validator.",
-        () -> countGrowingObjects(clusterState, standby));
+        () -> countGrowingShards(clusterState, standby));
     metrics.registerGauge(
         "objects_without_quorum",
         "Objects that refuse requests because they have fewer than q members.",
-        () ->
-            countViews(
-                clusterState,
-                objectCount,
-                v -> clusterState.isInitialized() && !Views.hasQuorum(v)));
+        () -> countObjects(clusterState, v -> !Views.hasQuorum(v)));
   }
 
   static long countExcluded(Roster roster) {
@@ -76,7 +75,7 @@ final class ClusterGauges {
         .count();
   }
 
-  static long countUnderreplicatedObjects(Parameters parameters, LocalClusterState clusterState) {
+  static long countUnderreplicatedShards(Parameters parameters, LocalClusterState clusterState) {
     if (!ProtocolFeature.LEARNERS.isEnabled(clusterState.getGlobalState())) {
       return 0;
     }
@@ -88,22 +87,28 @@ final class ClusterGauges {
                 Copies.getCopyCount(parameters, roster, group.getView().getReplicaCount())
                     >= requiredCount)
         .filter(group -> Views.countCompleteCopies(group) < requiredCount)
-        .count();
+        .mapToLong(group -> Views.getObjects(group.getView()).getObjectCount())
+        .sum();
   }
 
-  private static long countGrowingObjects(LocalClusterState clusterState, Standby standby) {
+  private static long countGrowingShards(LocalClusterState clusterState, Standby standby) {
     return standby.listGroupTransitions().stream()
         .filter(
             group ->
                 group.getTargetCount()
-                    > clusterState.getGroup(group.getObject()).getView().getReplicaCount())
-        .count();
+                    > clusterState.getGroup(group.getShard()).getView().getReplicaCount())
+        .mapToLong(
+            group ->
+                Views.getObjects(clusterState.getGroup(group.getShard()).getView())
+                    .getObjectCount())
+        .sum();
   }
 
-  private static long countViews(
-      LocalClusterState clusterState, int objectCount, Predicate<View> predicate) {
-    return IntStream.range(0, objectCount)
-        .filter(object -> predicate.test(clusterState.getGroup(object).getView()))
-        .count();
+  private static long countObjects(LocalClusterState clusterState, Predicate<View> predicate) {
+    return clusterState.listGroups().stream()
+        .map(Group::getView)
+        .filter(view -> clusterState.isInitialized() && predicate.test(view))
+        .mapToLong(view -> Views.getObjects(view).getObjectCount())
+        .sum();
   }
 }

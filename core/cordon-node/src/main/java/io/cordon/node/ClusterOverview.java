@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * An immutable copy of what one host knows about the cluster. It is not certified.
  *
- * @param groups indexed by object; empty until the first commit arrives
+ * @param groups indexed by shard; empty until the first commit arrives
  * @param historyConfirmed false while the commits may be stored ones that a restart replays
  * @param missingDomains those that take no part in the log, as the domain's validator sees it
  * @param inGracePeriod hosts that have not started may not be reported as down yet
@@ -33,7 +33,7 @@ public record ClusterOverview(
     List<Recovery> recoveries,
     ActivityReports activity) {
 
-  /** A change of the cluster state. {@code subjects} names its hosts, domains or objects. */
+  /** A change of the cluster state. {@code subjects} names its hosts, domains or shards. */
   public record Event(long logTimeMs, EventKind kind, List<String> subjects) {}
 
   /** The messages are also those of the log, where operators match on them. */

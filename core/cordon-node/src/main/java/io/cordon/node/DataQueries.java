@@ -79,18 +79,18 @@ final class DataQueries {
             request.getDeadlineMs(),
             request,
             query.getSignature());
-    ClientDirectory clients = findClients(/* readsCopies= */ !request.hasFailedObject());
+    ClientDirectory clients = findClients(/* readsCopies= */ !request.hasFailedShard());
     if (findRefusal(clients, credentials, Purpose.BACKUP_REQUEST, selectRole(clients, request))
         instanceof ManagerMessage.Builder refusal) {
       replier.accept(refusal);
-    } else if (request.hasFailedObject()) {
+    } else if (request.hasFailedShard()) {
       replier.accept(
           ManagerMessage.newBuilder()
-              .setHostStatus(replicas.prepareRecovery(request.getFailedObject())));
-    } else if (request.hasOfferedObject()) {
+              .setHostStatus(replicas.prepareRecovery(request.getFailedShard())));
+    } else if (request.hasOfferedShard()) {
       replier.accept(
           ManagerMessage.newBuilder()
-              .setStateOffers(replicas.listStateOffers(request.getOfferedObject())));
+              .setStateOffers(replicas.listStateOffers(request.getOfferedShard())));
     } else if (!request.hasChunk()) {
       replier.accept(
           proofs.findStateProof(query.getKnownEpoch()) instanceof StateProof proof
@@ -149,7 +149,7 @@ final class DataQueries {
   /** An archive needs the state proof, which lists the clients and holds no request data. */
   private static Role selectRole(@Nullable ClientDirectory clients, BackupRequest request) {
     boolean readsProof =
-        !request.hasFailedObject() && !request.hasOfferedObject() && !request.hasChunk();
+        !request.hasFailedShard() && !request.hasOfferedShard() && !request.hasChunk();
     return readsProof
             && clients != null
             && clients.findActiveClient(request.getClient()) instanceof Client client
@@ -161,7 +161,7 @@ final class DataQueries {
   private record Credentials(
       int client, int host, long deadlineMs, MessageLite request, ByteString signature) {}
 
-  /** A host whose domain has lost its standbys gets no feed, and may have an object's last copy. */
+  /** A host whose domain has lost its standbys gets no feed, and may have a shard's last copy. */
   private @Nullable ClientDirectory findClients(boolean readsCopies) {
     if (clusterState.isInitialized()) {
       return clusterState.getClients();

@@ -43,8 +43,8 @@ final class EventTimeline {
   private final Deque<Event> events = new ArrayDeque<>();
   private final Deque<Recovery> recoveries = new ArrayDeque<>();
   private final View[] views;
-  private final BitSet degradedObjects = new BitSet();
-  private final BitSet objectsWithoutQuorum = new BitSet();
+  private final BitSet degradedShards = new BitSet();
+  private final BitSet shardsWithoutQuorum = new BitSet();
   private final BitSet recoveringDomains = new BitSet();
   private Roster roster;
   private GlobalState globalState = GlobalState.getDefaultInstance();
@@ -54,10 +54,10 @@ final class EventTimeline {
   private long recoveryStartMs;
   private int lostReplicaCount;
 
-  EventTimeline(LocalClusterState clusterState, int objectCount) {
+  EventTimeline(LocalClusterState clusterState, int shardCount) {
     this.clusterState = clusterState;
     roster = clusterState.getRoster();
-    views = new View[objectCount];
+    views = new View[shardCount];
     Arrays.fill(views, View.getDefaultInstance());
   }
 
@@ -176,33 +176,33 @@ final class EventTimeline {
     if (lostReplicaCount == 0) {
       recoveryStartMs = clusterState.getLogTimeMs();
     }
-    BitSet previousWithoutQuorum = (BitSet) objectsWithoutQuorum.clone();
+    BitSet previousWithoutQuorum = (BitSet) shardsWithoutQuorum.clone();
     for (GroupUpdate group : update.getGroupsList()) {
       if (group.hasGroup()) {
-        replaceView(group.getHead().getObject(), group.getGroup().getView());
+        replaceView(group.getHead().getShard(), group.getGroup().getView());
       }
     }
     addDifference(
-        EventKind.QUORUM_LOST, objectsWithoutQuorum, previousWithoutQuorum, Integer::toString);
+        EventKind.QUORUM_LOST, shardsWithoutQuorum, previousWithoutQuorum, Integer::toString);
     addDifference(
-        EventKind.QUORUM_RESTORED, previousWithoutQuorum, objectsWithoutQuorum, Integer::toString);
-    if (lostReplicaCount > 0 && degradedObjects.isEmpty()) {
+        EventKind.QUORUM_RESTORED, previousWithoutQuorum, shardsWithoutQuorum, Integer::toString);
+    if (lostReplicaCount > 0 && degradedShards.isEmpty()) {
       finishRecovery();
     }
   }
 
-  private void replaceView(int object, View current) {
+  private void replaceView(int shard, View current) {
     boolean degraded = current.getMembersCount() < current.getReplicaCount();
-    degradedObjects.set(object, degraded);
-    objectsWithoutQuorum.set(object, !Views.hasQuorum(current));
-    for (Member member : views[object].getMembersList()) {
+    degradedShards.set(shard, degraded);
+    shardsWithoutQuorum.set(shard, !Views.hasQuorum(current));
+    for (Member member : views[shard].getMembersList()) {
       if (Views.findByReplicaId(current.getMembersList(), member.getReplicaId()) == null
           && (degraded || isConvicted(member.getHost()))) {
         lostReplicaCount++;
         recoveringDomains.set(member.getDomain());
       }
     }
-    views[object] = current;
+    views[shard] = current;
   }
 
   private boolean isConvicted(int host) {
@@ -226,7 +226,7 @@ final class EventTimeline {
     return new Recovery(
         recoveryStartMs,
         clusterState.getLogTimeMs() - recoveryStartMs,
-        degradedObjects.isEmpty(),
+        degradedShards.isEmpty(),
         listNames(recoveringDomains, this::getDomainName),
         lostReplicaCount);
   }

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A standby's record of one host's position in the feed and of the objects that it follows. */
+/** A standby's record of one host's position in the feed and of the shards that it follows. */
 final class FeedCursor {
   final int host;
 
@@ -27,7 +27,7 @@ final class FeedCursor {
   /** When the last page with an update was sent. An empty page carries no log time. */
   long lastUpdateMs = Long.MIN_VALUE / 2;
 
-  private final BitSet objects = new BitSet();
+  private final BitSet shards = new BitSet();
 
   /** The commit of each placement on the host that its last heartbeat did not yet reflect. */
   private final Map<Integer, Long> recentPlacements = new HashMap<>();
@@ -48,22 +48,22 @@ final class FeedCursor {
   void applyHeartbeat(Heartbeat heartbeat, long nowMs) {
     lastHeartbeatMs = nowMs;
     recentPlacements.values().removeIf(commitIndex -> commitIndex <= heartbeat.getCommitIndex());
-    objects.clear();
-    heartbeat.getObjectsList().forEach(objects::set);
-    recentPlacements.keySet().forEach(objects::set);
+    shards.clear();
+    heartbeat.getShardsList().forEach(shards::set);
+    recentPlacements.keySet().forEach(shards::set);
   }
 
   /** Returns {@code update} without the groups that do not concern the host. */
   ClusterUpdate filterUpdate(ClusterUpdate update) {
     ClusterUpdate.Builder filtered = update.toBuilder().clearGroups();
     for (GroupUpdate group : update.getGroupsList()) {
-      int object = group.getHead().getObject();
+      int shard = group.getHead().getShard();
       boolean broadcast = update.getFull() || group.getPlacementChanged();
       if (broadcast && Views.isPlacedOn(group.getGroup(), host)) {
-        objects.set(object);
-        recentPlacements.put(object, update.getCommitIndex());
+        shards.set(shard);
+        recentPlacements.put(shard, update.getCommitIndex());
       }
-      if (objects.get(object)) {
+      if (shards.get(shard)) {
         filtered.addGroups(group);
       } else if (broadcast) {
         filtered.addGroups(group.toBuilder().clearEntries());

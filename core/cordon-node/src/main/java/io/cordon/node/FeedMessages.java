@@ -30,14 +30,14 @@ final class FeedMessages {
       throws InvalidMessageException {
     // Other domains influence the size of an update, so an object limit could make it undecodable.
     FeedMessage message = Messages.parseMessage(FeedMessage.parser(), bytes, Integer.MAX_VALUE);
-    for (int object : message.getHeartbeat().getObjectsList()) {
-      checkIndex("object", object, cluster.getObjectCount());
+    for (int shard : message.getHeartbeat().getShardsList()) {
+      checkIndex("shard", shard, cluster.getObjectCount());
     }
     for (ClusterUpdate update : message.getPage().getUpdatesList()) {
       checkMembership(update.getMembership());
       checkGlobalState(update.getGlobalState());
       for (GroupUpdate group : update.getGroupsList()) {
-        checkIndex("object", group.getHead().getObject(), cluster.getObjectCount());
+        checkIndex("shard", group.getHead().getShard(), cluster.getObjectCount());
         for (Member member : group.getGroup().getView().getMembersList()) {
           checkIndex("domain", member.getDomain(), MAX_INDEX_COUNT);
         }

@@ -46,7 +46,7 @@ final class FeedSubscriber {
     /** Reports that payloads submitted earlier may be lost. */
     void onValidatorChanged();
 
-    List<Integer> getFollowedObjects();
+    List<Integer> getFollowedShards();
 
     List<Integer> getSilentHosts();
   }
@@ -232,7 +232,7 @@ final class FeedSubscriber {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setCommitIndex(clusterState.getCommitIndex())
-            .addAllObjects(listener.getFollowedObjects())
+            .addAllShards(listener.getFollowedShards())
             .setResend(resend)
             .addAllSilentHosts(listener.getSilentHosts());
     ByteString message = FeedMessage.newBuilder().setHeartbeat(heartbeat).build().toByteString();
@@ -246,7 +246,7 @@ final class FeedSubscriber {
   }
 
   private boolean isPlaced(long replicaId) {
-    Group group = clusterState.getGroup(ReplicaIds.getObject(replicaId));
+    Group group = clusterState.getGroup(ReplicaIds.getShard(replicaId));
     return Views.findByReplicaId(group.getView().getMembersList(), replicaId) != null
         || Views.findByReplicaId(group.getCandidatesList(), replicaId) != null;
   }

@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All protocol logic of one host. It constructs the cores and routes events between them. */
@@ -45,7 +44,7 @@ public final class Node implements EventHandler {
   /** A host whose last update is older than this reports that it is not ready. */
   static final long MAX_UPDATE_AGE_MS = 2_000;
 
-  /** Clients are anonymous. Their largest call, an operator change, has fewer objects. */
+  /** Clients are anonymous. Their largest call, an operator change, has fewer shards. */
   private static final int MAX_CALL_OBJECTS = 1 << 14;
 
   private final HostContext context;
@@ -256,7 +255,7 @@ public final class Node implements EventHandler {
     standby.permitResumeAfterStateLoss();
   }
 
-  /** Copies one reference per object and per retained event, for use on another thread. */
+  /** Copies one reference per shard and per retained event, for use on another thread. */
   public ClusterOverview createOverview() {
     Roster epochRoster = standby.getRoster();
     return new ClusterOverview(
@@ -264,9 +263,7 @@ public final class Node implements EventHandler {
             ? epochRoster
             : clusterState.getRoster(),
         clusterState.getGlobalState(),
-        IntStream.range(0, clusterState.isInitialized() ? context.cluster().getObjectCount() : 0)
-            .mapToObj(clusterState::getGroup)
-            .toList(),
+        clusterState.isInitialized() ? clusterState.listGroups() : List.of(),
         getStatus(),
         feed.getUpdateAgeMs(),
         stallMonitor.getMaxCommitAgeMs(),
@@ -357,12 +354,12 @@ public final class Node implements EventHandler {
     }
     for (ReplicaStatus replica : replicaStatuses) {
       if (!replica.getServing() && isMember(replica)) {
-        return "the replica of object " + replica.getObject() + " is " + replica.getPhase();
+        return "the replica of shard " + replica.getShard() + " is " + replica.getPhase();
       }
-      View view = clusterState.getGroup(replica.getObject()).getView();
+      View view = clusterState.getGroup(replica.getShard()).getView();
       if (isMember(replica) && !Views.hasQuorum(view)) {
-        return "object %d has %d members, and its quorum is %d"
-            .formatted(replica.getObject(), view.getMembersCount(), Views.getQuorum(view));
+        return "shard %d has %d members, and its quorum is %d"
+            .formatted(replica.getShard(), view.getMembersCount(), Views.getQuorum(view));
       }
     }
     return "";
@@ -370,7 +367,7 @@ public final class Node implements EventHandler {
 
   private boolean isMember(ReplicaStatus replica) {
     return Views.findByReplicaId(
-            clusterState.getGroup(replica.getObject()).getView().getMembersList(),
+            clusterState.getGroup(replica.getShard()).getView().getMembersList(),
             replica.getReplicaId())
         != null;
   }
@@ -408,11 +405,11 @@ public final class Node implements EventHandler {
     }
 
     @Override
-    public List<Integer> getFollowedObjects() {
+    public List<Integer> getFollowedShards() {
       return Stream.concat(
               Stream.concat(
-                  replicas.getHeldObjects().stream(), replicas.getEndorsedObjects().stream()),
-              clusterState.getPlacedObjects(context.host()).stream().boxed())
+                  replicas.getHeldShards().stream(), replicas.getEndorsedShards().stream()),
+              clusterState.getPlacedShards(context.host()).stream().boxed())
           .distinct()
           .toList();
     }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Answers the client calls that are not requests to an object, within a budget of reply bytes. */
+/** Answers the client calls that are not requests to a shard, within a budget of reply bytes. */
 final class QueryHandler {
   /** It takes 512 addresses to exhaust the host's budget for occasional queries. */
   private static final int OCCASIONAL_BYTES_PER_SECOND = 32 << 10;

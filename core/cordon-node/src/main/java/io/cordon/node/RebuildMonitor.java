@@ -11,8 +11,8 @@ import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.protocol.runtime.Storage;
@@ -38,7 +38,7 @@ final class RebuildMonitor {
   private final LocalClusterState clusterState;
   private final LongSupplier missingRecordCount;
   private final LongSupplier incompleteExclusionCount;
-  private final Map<Integer, Long> waitEndsMsByObject = new HashMap<>();
+  private final Map<Integer, Long> waitEndsMsByShard = new HashMap<>();
   private long certificateDueMs;
   private final Supplier<String> changeHistoryReason;
   private boolean rebuilding = true;
@@ -73,20 +73,20 @@ final class RebuildMonitor {
 
   /** Returns what the rebuild waits for, or an empty string. */
   String findNotReadyReason(List<ReplicaStatus> replicas) {
-    for (int object = 0; rebuilding && object < context.cluster().getObjectCount(); object++) {
-      View view = clusterState.getGroup(object).getView();
+    for (int shard = 0; rebuilding && shard < clusterState.getShardCount(); shard++) {
+      View view = clusterState.getGroup(shard).getView();
       if (Views.findByHost(view.getMembersList(), context.host()) instanceof Member member
           && replicas.stream().noneMatch(copy -> copy.getReplicaId() == member.getReplicaId())) {
-        return "the host's member of object %d has no data".formatted(object);
+        return "the host's member of shard %d has no data".formatted(shard);
       }
 
-      // The host does not know which objects it held, but a group has one member in a domain.
+      // The host does not know which shards it held, but a group has one member in a domain.
       if (view.getMembersCount() < view.getReplicaCount()
-          && canGainMember(object)
+          && canGainMember(shard)
           && view.getMembersList().stream()
               .noneMatch(other -> other.getDomain() == context.domain())) {
-        return "the host may have lost a copy, and object %d has only %d of %d members"
-            .formatted(object, view.getMembersCount(), view.getReplicaCount());
+        return "the host may have lost a copy, and shard %d has only %d of %d members"
+            .formatted(shard, view.getMembersCount(), view.getReplicaCount());
       }
     }
     String missingCopy = rebuilding ? findMissingCopy(replicas) : "";
@@ -113,7 +113,7 @@ final class RebuildMonitor {
       if (group.getLacksHolders() && Views.isPlacedOn(group, context.host())) {
         return Copies.describeMissingHolders(views.size(), clusterState.getRoster());
       }
-      ObjectLearners.Builder learners = globalState.addLearnersBuilder();
+      ShardLearners.Builder learners = globalState.addLearnersBuilder();
       for (Member learner : group.getCandidatesList()) {
         CompleteLearner complete = Views.findCompleteLearner(group, learner.getReplicaId());
         if (complete == null || complete.getExpired()) {
@@ -121,7 +121,7 @@ final class RebuildMonitor {
         } else if (learner.getHost() != context.host() || isCaughtUp(learner, replicas)) {
           learners.addCompleteHosts(learner.getHost());
         } else {
-          return "the host's learner of object %d has not caught up".formatted(views.size());
+          return "the host's learner of shard %d has not caught up".formatted(views.size());
         }
       }
       views.add(group.getView());
@@ -146,10 +146,10 @@ final class RebuildMonitor {
     String reason = "";
     for (View view : copies.listIncompleteViews(context.host(), this::computeRanking).reversed()) {
       if (!copies.hasCopyInDomain(view, context.domain())) {
-        waitEndsMsByObject.put(
-            view.getObject(), nowMs + context.cluster().getParameters().getSuspicionTimeoutMs());
+        waitEndsMsByShard.put(
+            view.getShard(), nowMs + context.cluster().getParameters().getSuspicionTimeoutMs());
       }
-      if (nowMs < waitEndsMsByObject.getOrDefault(view.getObject(), 0L)) {
+      if (nowMs < waitEndsMsByShard.getOrDefault(view.getShard(), 0L)) {
         reason = "the host may have lost a copy, and " + copies.describeCopies(view);
       }
     }
@@ -160,11 +160,11 @@ final class RebuildMonitor {
     return nowMs < certificateDueMs ? "no commit certificate lists the rebuilt copies yet" : "";
   }
 
-  private List<Integer> computeRanking(int object) {
+  private List<Integer> computeRanking(int shard) {
     if (placement == null) {
       placement = Placement.createTrustedPlacement(context.cluster().getGenesis());
     }
-    return placement.computeRanking(object, clusterState.getRoster().getDomainCount());
+    return placement.computeRanking(shard, clusterState.getRoster().getDomainCount());
   }
 
   private static boolean isCaughtUp(Member learner, List<ReplicaStatus> replicas) {
@@ -175,11 +175,11 @@ final class RebuildMonitor {
   }
 
   /** A host whose capacity is used has as many copies as it can have lost. */
-  private boolean canGainMember(int object) {
+  private boolean canGainMember(int shard) {
     Roster roster = clusterState.getRoster();
-    return clusterState.getGroup(object).getCandidatesCount() > 0
+    return clusterState.getGroup(shard).getCandidatesCount() > 0
         || !roster.isKnownHost(context.host())
-        || clusterState.getPlacedObjects(context.host()).cardinality()
+        || clusterState.getPlacedShards(context.host()).cardinality()
             < roster.getHost(context.host()).getCapacity();
   }
 }

@@ -132,8 +132,8 @@ final class Standby implements LogApplication {
         .getMetrics()
         .registerGauge(
             "cluster_state_max_object_items",
-            "Table entries of the largest object in the cluster state.",
-            () -> stateMachine.getMaxObjectItemCount());
+            "Table entries of the largest shard in the cluster state.",
+            () -> stateMachine.getMaxShardItemCount());
     environment.scheduleRepeating(HostMonitor.TICK_MS, this::monitorHosts);
   }
 
@@ -292,7 +292,7 @@ final class Standby implements LogApplication {
 
   @Override
   public boolean isEventLoopShared() {
-    return !clusterState.getPlacedObjects(context.host()).isEmpty();
+    return !clusterState.getPlacedShards(context.host()).isEmpty();
   }
 
   @Override

@@ -17,7 +17,7 @@ class ClusterGaugesTest {
   /** With 10 domains, f + 2 is 5. The group has 3 members. */
   @ParameterizedTest
   @CsvSource({"4,0,2,0,0", "4,0,1,0,1", "4,0,2,1,1", "4,5,1,0,1", "4,4,0,0,0", "3,0,0,0,0"})
-  void anObjectIsUnderreplicatedOnlyIfItsCopyCountAsksForTheRequiredCopies(
+  void aShardIsUnderreplicatedOnlyIfItsCopyCountAsksForTheRequiredCopies(
       int protocolVersion, int copyCount, int learnerCount, int expiredCount, int expectedCount) {
     LocalClusterState state =
         new LocalClusterState(
@@ -33,7 +33,7 @@ class ClusterGaugesTest {
     }
     state.applyUpdate(update.build());
     Parameters parameters = Parameters.newBuilder().setCopyCount(copyCount).build();
-    assertThat(ClusterGauges.countUnderreplicatedObjects(parameters, state))
+    assertThat(ClusterGauges.countUnderreplicatedShards(parameters, state))
         .isEqualTo(expectedCount);
   }
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Hosts 0 and 1 publish. Host 3 follows object 0, which every odd commit changes. */
+/** Hosts 0 and 1 publish. Host 3 follows shard 0, which every odd commit changes. */
 class FeedTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestCluster.newBuilder().setDomains(4, 4).setObjects(2, 4).build(), 7);
@@ -44,7 +44,7 @@ class FeedTest {
   }
 
   @Test
-  void hostReceivesEveryUpdateOfItsObjectsDespiteLoss() {
+  void hostReceivesEveryUpdateOfItsShardsDespiteLoss() {
     cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withLoss(0.2));
     publishCommits(200);
     cluster.runForMs(3_000);
@@ -122,7 +122,7 @@ class FeedTest {
     for (int i = 0; i < count; i++) {
       commitIndex++;
       OrderHead.Builder head =
-          OrderHead.newBuilder().setObject(commitIndex % 2 == 1 ? 0 : 1).setHeight(commitIndex);
+          OrderHead.newBuilder().setShard(commitIndex % 2 == 1 ? 0 : 1).setHeight(commitIndex);
       ClusterUpdate update =
           ClusterUpdate.newBuilder()
               .setCommitIndex(commitIndex)
@@ -182,7 +182,7 @@ class FeedTest {
     }
 
     @Override
-    public List<Integer> getFollowedObjects() {
+    public List<Integer> getFollowedShards() {
       return List.of(0);
     }
 

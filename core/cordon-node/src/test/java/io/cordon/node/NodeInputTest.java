@@ -59,10 +59,10 @@ class NodeInputTest {
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 2, Integer.MAX_VALUE})
-  void heartbeatWithAnUnknownObjectIsRejected(int object) {
-    for (int index : new int[] {1, object}) {
+  void heartbeatWithAnUnknownShardIsRejected(int shard) {
+    for (int index : new int[] {1, shard}) {
       FeedMessage message =
-          FeedMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder().addObjects(index)).build();
+          FeedMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder().addShards(index)).build();
       node.onPeerMessage(0, Channel.FEED, message.toByteString());
     }
     assertThat(getMetric("invalid_messages")).isEqualTo(1);

@@ -16,7 +16,7 @@ public final class Bundles {
 
   public static BundledBatch describeBatch(Batch batch, ByteString digest) {
     return BundledBatch.newBuilder()
-        .setObject(batch.getObject())
+        .setShard(batch.getShard())
         .setBatchDigest(digest)
         .setExpiryMs(batch.getExpiryMs())
         .setBatchKib(Batches.getSizeKib(batch))

@@ -19,6 +19,7 @@ public final class ClusterIdentity {
   private final SignatureScheme scheme;
   private final ByteString clusterId;
   private final Roster genesisRoster;
+  private final List<InitialShard> initialShards;
   private final PayloadLimits payloadLimits;
   private final EpochChain knownChain;
   private final LongAdder verificationCount;
@@ -35,6 +36,7 @@ public final class ClusterIdentity {
     this.scheme = scheme;
     this.clusterId = clusterId;
     this.genesisRoster = new Roster(genesis.getMembership());
+    this.initialShards = InitialShard.listShards(genesis);
     this.payloadLimits = new PayloadLimits(genesis, Limits.MAX_PROTOCOL_VERSION);
     this.verificationCount = new LongAdder();
     this.sanctionVerificationCount = new LongAdder();
@@ -47,6 +49,7 @@ public final class ClusterIdentity {
     this.scheme = other.scheme;
     this.clusterId = other.clusterId;
     this.genesisRoster = other.genesisRoster;
+    this.initialShards = other.initialShards;
     this.payloadLimits = other.payloadLimits;
     this.knownChain = knownChain;
     this.verificationCount = other.verificationCount;
@@ -102,6 +105,28 @@ public final class ClusterIdentity {
     return object >= 0 && object < getObjectCount();
   }
 
+  /** Returns the shards at commit 0. Splits add further ones, and none is ever removed. */
+  public List<InitialShard> getInitialShards() {
+    return initialShards;
+  }
+
+  public ShardMap createInitialShardMap() {
+    return new ShardMap(initialShards.stream().map(InitialShard::getObjects).toList());
+  }
+
+  /**
+   * Returns whether the genesis file lists shards. Each shard's state is then a directory of its
+   * objects' states. Otherwise it is the state of its only object, and no shard can split.
+   */
+  public boolean hasObjectDirectories() {
+    return genesis.getShardsCount() > 0;
+  }
+
+  /** Returns whether splits can ever create a shard with this index. */
+  public boolean isPossibleShard(int shard) {
+    return isKnownObject(shard);
+  }
+
   /** Returns the protocol version at commit 0. The genesis file's format_version determines it. */
   public int getInitialProtocolVersion() {
     return Math.max(genesis.getFormatVersion(), Limits.MIN_PROTOCOL_VERSION);
@@ -113,8 +138,8 @@ public final class ClusterIdentity {
   }
 
   /** Returns the order hash at height 0. */
-  public ByteString computeInitialOrderHash(int object) {
-    return Digests.computeDigest(Purpose.ORDER_ENTRY, clusterId, Digests.encodeLong(object));
+  public ByteString computeInitialOrderHash(int shard) {
+    return Digests.computeDigest(Purpose.ORDER_ENTRY, clusterId, Digests.encodeLong(shard));
   }
 
   public Signer createSigner(ByteString privateKey) {

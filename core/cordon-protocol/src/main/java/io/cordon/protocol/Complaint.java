@@ -14,12 +14,12 @@ public record Complaint(long replicaId, boolean slow) {
     return new Complaint(encoding & ~SLOW_FLAG, (encoding & SLOW_FLAG) != 0);
   }
 
-  /** Returns a member's statement that the receipts of {@code object} need proofs. */
-  public static Complaint createAboutLearners(int object) {
-    return new Complaint(object, /* slow= */ true);
+  /** Returns a member's statement that the receipts of {@code shard} need proofs. */
+  public static Complaint createAboutLearners(int shard) {
+    return new Complaint(shard, /* slow= */ true);
   }
 
-  /** Returns whether the complaint names an object's learners, and not one replica. */
+  /** Returns whether the complaint names a shard's learners, and not one replica. */
   public boolean isAboutLearners() {
     return slow && Endorsements.isEndorserId(replicaId);
   }

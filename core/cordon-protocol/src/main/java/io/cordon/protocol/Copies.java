@@ -2,7 +2,7 @@ package io.cordon.protocol;
 
 import io.cordon.protocol.proto.Parameters;
 
-/** How many domains hold a complete copy of an object, as its members or its learners. */
+/** How many domains hold a complete copy of a shard, as its members or its learners. */
 public final class Copies {
   /** With f + 2 required domains, at least three copies can be slow without delaying a request. */
   private static final int MIN_CORRECT_COPIES = 5;
@@ -10,8 +10,8 @@ public final class Copies {
   private Copies() {}
 
   /**
-   * Returns the members and learners of an object with {@code replicaCount} members. By default,
-   * any f domains leave enough copies to fill the group without a transfer.
+   * Returns the members and learners of a shard with {@code replicaCount} members. By default, any
+   * f domains leave enough copies to fill the group without a transfer.
    */
   public static int getCopyCount(Parameters parameters, int domainCount, int replicaCount) {
     int copyCount =
@@ -25,9 +25,9 @@ public final class Copies {
     return getCopyCount(parameters, roster.getActiveDomains().size(), replicaCount);
   }
 
-  /** Returns why an object with {@code lacks_holders} refuses requests. */
-  public static String describeMissingHolders(int object, Roster roster) {
-    return "object %d refuses requests until %d domains have a complete copy, because %d could delete it"
-        .formatted(object, roster.getMaxFaulty() + 1, roster.getMaxFaulty());
+  /** Returns why a shard with {@code lacks_holders} refuses requests. */
+  public static String describeMissingHolders(int shard, Roster roster) {
+    return "shard %d refuses requests until %d domains have a complete copy, because %d could delete it"
+        .formatted(shard, roster.getMaxFaulty() + 1, roster.getMaxFaulty());
   }
 }

@@ -58,9 +58,9 @@ public final class Endorsements {
             roster.getActiveDomains().size() - roster.getMaxFaulty()));
   }
 
-  /** Returns the replica id in an endorser's statements: {@code object}, which no replica has. */
-  public static long getEndorserId(int object) {
-    return object;
+  /** Returns the replica id in an endorser's statements: {@code shard}, which no replica has. */
+  public static long getEndorserId(int shard) {
+    return shard;
   }
 
   /**
@@ -69,7 +69,7 @@ public final class Endorsements {
    */
   public static CheckpointReport createReport(ResultHeader header) {
     return CheckpointReport.newBuilder()
-        .setReplicaId(getEndorserId(header.getObject()))
+        .setReplicaId(getEndorserId(header.getShard()))
         .setHeight(header.getHeight())
         .setOrderHash(header.getOrderHash())
         .setStateRoot(header.getStateRoot())
@@ -87,16 +87,16 @@ public final class Endorsements {
     return replicaId >= 0 && replicaId < Limits.MAX_OBJECTS;
   }
 
-  /** Returns whether the log awaits answers to the {@code lost_batch_query} of {@code object}. */
-  public static boolean hasOpenQuery(LocalClusterState clusterState, int object) {
+  /** Returns whether the log awaits answers to the {@code lost_batch_query} of {@code shard}. */
+  public static boolean hasOpenQuery(LocalClusterState clusterState, int shard) {
     return clusterState.getActiveTimeMs()
-        < clusterState.getGroup(object).getLostBatchQuery().getExpiryMs();
+        < clusterState.getGroup(shard).getLostBatchQuery().getExpiryMs();
   }
 
   /** Returns the statement that {@code host} does not store the batch of the group's query. */
   public static MissingBatch createQueryAnswer(Group group, int host) {
     return MissingBatch.newBuilder()
-        .setReplicaId(getEndorserId(group.getView().getObject()))
+        .setReplicaId(getEndorserId(group.getView().getShard()))
         .setHeight(group.getLostBatchQuery().getHeight())
         .setExpiryMs(group.getLostBatchQuery().getExpiryMs())
         .setEndorserHost(host)

@@ -13,16 +13,17 @@ import java.util.Map;
 
 /**
  * One host's copy of the replicated cluster state, built from the updates that its own domain
- * sends. Views and candidates are current for every object. Heads, checkpoints and reported heights
- * are current for the objects that the host has a replica of. The commit index never decreases in
+ * sends. Views and candidates are current for every shard. Heads, checkpoints and reported heights
+ * are current for the shards that the host has a replica of. The commit index never decreases in
  * one process, but a restarted host can see an older state than it saw before.
  */
 public final class LocalClusterState {
   private final ClusterIdentity cluster;
   private final Group[] groups;
   private final OrderHead[] heads;
-  private final Map<Integer, BitSet> placedObjectsByHost = new HashMap<>();
+  private final Map<Integer, BitSet> placedShardsByHost = new HashMap<>();
   private final BitSet lateDomainHosts = new BitSet();
+  private ShardMap shardMap;
   private ClientDirectory clients;
   private Roster roster;
   private GlobalState globalState = GlobalState.getDefaultInstance();
@@ -36,6 +37,7 @@ public final class LocalClusterState {
     heads = new OrderHead[cluster.getObjectCount()];
     Arrays.fill(groups, Group.getDefaultInstance());
     Arrays.fill(heads, OrderHead.getDefaultInstance());
+    shardMap = cluster.createInitialShardMap();
     roster = cluster.getGenesisRoster();
     clients = new ClientDirectory(cluster.getGenesis(), cluster.getInitialConfig());
   }
@@ -58,14 +60,20 @@ public final class LocalClusterState {
     if (update.getConfigsCount() > 0) {
       clients = new ClientDirectory(cluster.getGenesis(), update.getConfigsList().getLast());
     }
+    int shardCount = shardMap.getShardCount();
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
-      int object = groupUpdate.getHead().getObject();
-      heads[object] = groupUpdate.getHead();
+      int shard = groupUpdate.getHead().getShard();
+      heads[shard] = groupUpdate.getHead();
       if (groupUpdate.hasGroup()) {
-        groups[object] = groupUpdate.getGroup();
-        placedObjectsByHost.forEach(
-            (host, objects) -> objects.set(object, Views.isPlacedOn(groups[object], host)));
+        groups[shard] = groupUpdate.getGroup();
+        placedShardsByHost.forEach(
+            (host, shards) -> shards.set(shard, Views.isPlacedOn(groups[shard], host)));
+        shardCount = Math.max(shardCount, shard + 1);
       }
+    }
+    if (shardCount > shardMap.getShardCount()) {
+      shardMap =
+          ShardMap.ofViews(Arrays.stream(groups, 0, shardCount).map(Group::getView).toList());
     }
   }
 
@@ -99,33 +107,46 @@ public final class LocalClusterState {
     return lateDomainHosts.get(host);
   }
 
-  public Group getGroup(int object) {
-    return groups[object];
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
-  /** Returns an immutable copy, by object. */
+  public int getShardCount() {
+    return shardMap.getShardCount();
+  }
+
+  public boolean isKnownShard(int shard) {
+    return shard >= 0 && shard < getShardCount();
+  }
+
+  /** Returns the default instance for a shard that a later split may create. */
+  public Group getGroup(int shard) {
+    return groups[shard];
+  }
+
+  /** Returns an immutable copy, by shard. */
   public List<Group> listGroups() {
-    return List.of(groups);
+    return List.of(Arrays.copyOf(groups, getShardCount()));
   }
 
   /**
-   * Returns the objects with a member or candidate on {@code host}. Only the first call for a host
+   * Returns the shards with a member or candidate on {@code host}. Only the first call for a host
    * scans all groups.
    */
-  public BitSet getPlacedObjects(int host) {
-    return (BitSet) placedObjectsByHost.computeIfAbsent(host, this::findPlacedObjects).clone();
+  public BitSet getPlacedShards(int host) {
+    return (BitSet) placedShardsByHost.computeIfAbsent(host, this::findPlacedShards).clone();
   }
 
-  private BitSet findPlacedObjects(int host) {
-    BitSet objects = new BitSet();
-    for (int object = 0; object < groups.length; object++) {
-      objects.set(object, Views.isPlacedOn(groups[object], host));
+  private BitSet findPlacedShards(int host) {
+    BitSet shards = new BitSet();
+    for (int shard = 0; shard < getShardCount(); shard++) {
+      shards.set(shard, Views.isPlacedOn(groups[shard], host));
     }
-    return objects;
+    return shards;
   }
 
-  public OrderHead getHead(int object) {
-    return heads[object];
+  public OrderHead getHead(int shard) {
+    return heads[shard];
   }
 
   /** Returns the clients under the configuration in force. */

@@ -13,13 +13,13 @@ import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardViews;
 import java.util.List;
 
 /** The digest of each message type that has one. */
@@ -64,7 +64,7 @@ public final class MessageDigests {
     return Digests.computeDigest(Purpose.COMMIT_STATEMENT, statement);
   }
 
-  public static ByteString hashViews(ObjectViews views) {
+  public static ByteString hashViews(ShardViews views) {
     return Digests.computeDigest(Purpose.OBJECT_VIEWS, views);
   }
 
@@ -98,11 +98,11 @@ public final class MessageDigests {
   }
 
   /** Each view is a leaf, so a receipt does not grow with the number of recent view changes. */
-  public static MerkleTree buildViewsTree(List<ObjectViews> views) {
+  public static MerkleTree buildViewsTree(List<ShardViews> views) {
     return new MerkleTree(
         views.stream()
-            .flatMap(object -> object.getViewsList().stream())
-            .map(view -> hashViews(ObjectViews.newBuilder().addViews(view).build()))
+            .flatMap(shard -> shard.getViewsList().stream())
+            .map(view -> hashViews(ShardViews.newBuilder().addViews(view).build()))
             .toList());
   }
 

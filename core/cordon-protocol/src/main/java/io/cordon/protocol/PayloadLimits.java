@@ -3,7 +3,6 @@ package io.cordon.protocol;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.cordon.protocol.proto.Genesis;
-import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Vote;
 import java.util.EnumSet;
@@ -51,20 +50,23 @@ public final class PayloadLimits {
   private final Genesis genesis;
   private final boolean hasLearners;
   private final int configuredVoteQuota;
+  private final long shardCount;
   private final long replicaCount;
   private final long meanGroupSize;
 
-  /** The most objects that pin one domain, which can be far above a domain's even share. */
+  /** The most shards that pin one domain, which can be far above a domain's even share. */
   private final long maxPinnedCount;
 
   public PayloadLimits(Genesis genesis, int protocolVersion) {
     this.genesis = genesis;
     hasLearners = ProtocolFeature.LEARNERS.isEnabled(protocolVersion);
-    replicaCount = genesis.getObjectsList().stream().mapToLong(ObjectSpec::getReplicaCount).sum();
-    meanGroupSize = replicaCount / Math.max(1, genesis.getObjectsCount());
+    List<InitialShard> shards = InitialShard.listShards(genesis);
+    shardCount = shards.size();
+    replicaCount = shards.stream().mapToLong(InitialShard::replicaCount).sum();
+    meanGroupSize = replicaCount / Math.max(1, shardCount);
     maxPinnedCount =
-        genesis.getObjectsList().stream()
-            .flatMap(object -> object.getPinnedDomainsList().stream())
+        shards.stream()
+            .flatMap(shard -> shard.pinnedDomains().stream())
             .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
             .values()
             .stream()
@@ -173,7 +175,7 @@ public final class PayloadLimits {
   }
 
   private long countDomainCopies(Roster roster) {
-    return (long) genesis.getObjectsCount()
+    return shardCount
         * Copies.getCopyCount(genesis.getParameters(), roster, (int) meanGroupSize)
         / roster.getActiveDomains().size();
   }

@@ -17,7 +17,7 @@ public enum ProtocolFeature {
   LOST_BATCH_QUERIES(3),
   /** The content of earlier execution configurations is bounded. */
   BOUNDED_CONFIGS(3),
-  /** A change that removes hosts is refused if it would lose an object, unless it allows that. */
+  /** A change that removes hosts is refused if it would lose a shard, unless it allows that. */
   REMOVAL_CHECKS(3),
   /** A restore names its backup's height, and ignores trailing markers. */
   RESTORE_HEIGHTS(3),
@@ -25,7 +25,7 @@ public enum ProtocolFeature {
   FORMER_OPERATOR_KEYS(3),
   /** The clock reports of silent domains expire, and agreeing domains outvote the others. */
   CLOCK_REPORT_EXPIRY(3),
-  /** The last pending checkpoints of an object are spaced further apart. */
+  /** The last pending checkpoints of a shard are spaced further apart. */
   CHECKPOINT_RESERVE(3),
   /** Candidates report progress, keep their vacancy while they advance, and move if they stall. */
   CANDIDATE_PROGRESS(3),
@@ -55,7 +55,7 @@ public enum ProtocolFeature {
   INDEPENDENT_CHANGES(4),
   /** The votes of a block that is far ahead of log time count later. */
   DEFERRED_VOTES(4),
-  /** An object's state commits to the history of its changes. */
+  /** A shard's state commits to the history of its changes. */
   CHANGE_CHAINS(4),
   /** Any vacancy without a candidate shortens purgatory, not only one that endangers a quorum. */
   VACANCY_RELEASES(4),
@@ -74,7 +74,7 @@ public enum ProtocolFeature {
   /** Copies move between the hosts of a domain, by load. */
   BALANCING(4),
 
-  /** Domains outside a group hold complete copies of its object. */
+  /** Domains outside a group hold complete copies of its shard. */
   LEARNERS(4),
 
   /** Q - 1 domains attest the end of an epoch. Only the genesis file's version enables it. */
@@ -94,7 +94,7 @@ public enum ProtocolFeature {
 
   /** Order entries mark the heights of an older jar that no earlier release has executed. */
   REQUEST_ISOLATION(5),
-  /** An object orders no request until f + 1 domains have held its state, unless that is waived. */
+  /** A shard orders no request until f + 1 domains have held its state, unless that is waived. */
   CONFIRMED_HOLDERS(5),
   /** A removal of hosts waits until f + 2 domains store every write without them. */
   DELAYED_REMOVALS(5),
@@ -108,14 +108,17 @@ public enum ProtocolFeature {
   SERVICE_HISTORY(5),
   /** The certified state lists the proven domains behind an exclusion alarm. */
   PENDING_EXCLUSIONS(5),
-  /** A recovery delays only the moves of its own object. */
+  /** A recovery delays only the moves of its own shard. */
   LOCAL_RECOVERIES(5),
   /** Further learners need the complaints of more than n - q members. */
   CORROBORATED_PROOFS(5),
   /** A vacancy expires the learners that have stopped reporting. */
   VACANCY_EXPIRY(5),
   /** The certified state lists successors, and the sizes to which groups grow. */
-  CERTIFIED_TARGETS(5);
+  CERTIFIED_TARGETS(5),
+
+  /** A genesis file can group objects into shards, and operators can split those. */
+  SHARDS(6);
 
   private final int firstVersion;
 

@@ -7,7 +7,7 @@ import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,12 +41,12 @@ public final class Views {
         || Long.compareUnsigned(view, globalState.getRestartView()) < 0;
   }
 
-  /** Returns the order of domains in which all clients prefer the proposers of {@code object}. */
-  public static Comparator<Integer> createProposerOrder(int object) {
+  /** Returns the order of domains in which all clients prefer the proposers of {@code shard}. */
+  public static Comparator<Integer> createProposerOrder(int shard) {
     return Comparator.comparingLong(
         domain ->
             Digests.computeDigest(
-                    Purpose.PLACEMENT, Digests.encodeLong((long) object << Integer.SIZE | domain))
+                    Purpose.PLACEMENT, Digests.encodeLong((long) shard << Integer.SIZE | domain))
                 .asReadOnlyByteBuffer()
                 .getLong());
   }
@@ -151,10 +151,15 @@ public final class Views {
         .orElse(group.getCheckpoints(0));
   }
 
-  /** Returns the learners of {@code object} in the global state of a certified state. */
-  public static ObjectLearners getLearners(GlobalState globalState, int object) {
-    return object < globalState.getLearnersCount()
-        ? globalState.getLearners(object)
-        : ObjectLearners.getDefaultInstance();
+  /** Returns the learners of {@code shard} in the global state of a certified state. */
+  public static ShardLearners getLearners(GlobalState globalState, int shard) {
+    return shard < globalState.getLearnersCount()
+        ? globalState.getLearners(shard)
+        : ShardLearners.getDefaultInstance();
+  }
+
+  /** Returns the objects that the shard has under {@code view}. */
+  public static ObjectSet getObjects(View view) {
+    return ObjectSet.decodeRanges(view.getShard(), view.getObjectRangesList());
   }
 }

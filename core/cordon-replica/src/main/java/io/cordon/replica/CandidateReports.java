@@ -36,14 +36,14 @@ final class CandidateReports {
   private final ReplicaContext context;
   private final ReplicaSet replicas;
 
-  /** The last report by object and domain. */
+  /** The last report by shard and domain. */
   private final Map<Integer, Map<Integer, Report>> reports = new TreeMap<>();
 
-  /** The hosts of each object's latest spares, oldest first. The log lists no former spare. */
-  private final Map<Integer, LinkedHashSet<Integer>> spareHostsByObject = new TreeMap<>();
+  /** The hosts of each shard's latest spares, oldest first. The log lists no former spare. */
+  private final Map<Integer, LinkedHashSet<Integer>> spareHostsByShard = new TreeMap<>();
 
-  /** By object, the number of consecutive report intervals without a quorum. */
-  private final Map<Integer, Integer> outageIntervalsByObject = new TreeMap<>();
+  /** By shard, the number of consecutive report intervals without a quorum. */
+  private final Map<Integer, Integer> outageIntervalsByShard = new TreeMap<>();
 
   CandidateReports(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
@@ -58,9 +58,9 @@ final class CandidateReports {
     reports.keySet().forEach(this::sendOffers);
     LocalClusterState state = context.clusterState;
     if (state.getRoster().isActiveHost(context.localHost) && !context.feed.isStale()) {
-      for (int object = 0; object < context.cluster.getObjectCount(); object++) {
-        recordSpares(object, state.getGroup(object));
-        sendReport(object, state.getGroup(object));
+      for (int shard = 0; shard < state.getShardCount(); shard++) {
+        recordSpares(shard, state.getGroup(shard));
+        sendReport(shard, state.getGroup(shard));
       }
     }
   }
@@ -70,22 +70,22 @@ final class CandidateReports {
     if (context.feed.isStale()
         && roster.isActiveHost(host)
         && report.getCandidatesCount() <= Limits.MAX_DOMAINS
-        && !replicas.getCopies(report.getObject()).isEmpty()) {
+        && !replicas.getCopies(report.getShard()).isEmpty()) {
       Map<Integer, Long> replicaIdsByHost = new TreeMap<>();
       report.getCandidatesList().stream()
           .filter(candidate -> roster.isKnownHost(candidate.getHost()))
           .forEach(
               candidate -> replicaIdsByHost.put(candidate.getHost(), candidate.getReplicaId()));
       reports
-          .computeIfAbsent(report.getObject(), _ -> new TreeMap<>())
+          .computeIfAbsent(report.getShard(), _ -> new TreeMap<>())
           .put(roster.getDomainOf(host), new Report(replicaIdsByHost, context.getNowMs()));
     }
   }
 
   /** Returns the candidate on {@code host} whose replica id more than f domains report. */
-  @Nullable Member findCandidate(int object, int host) {
+  @Nullable Member findCandidate(int shard, int host) {
     List<Long> replicaIds = new ArrayList<>();
-    for (Report report : reports.getOrDefault(object, Map.of()).values()) {
+    for (Report report : reports.getOrDefault(shard, Map.of()).values()) {
       if (report.replicaIdsByHost().get(host) instanceof Long replicaId) {
         replicaIds.add(replicaId);
         if (Collections.frequency(replicaIds, replicaId)
@@ -99,30 +99,30 @@ final class CandidateReports {
 
   boolean hasCandidate(int host) {
     return !reports.isEmpty()
-        && reports.keySet().stream().anyMatch(object -> findCandidate(object, host) != null);
+        && reports.keySet().stream().anyMatch(shard -> findCandidate(shard, host) != null);
   }
 
-  private void sendOffers(int object) {
-    reports.getOrDefault(object, Map.of()).values().stream()
+  private void sendOffers(int shard) {
+    reports.getOrDefault(shard, Map.of()).values().stream()
         .flatMap(report -> report.replicaIdsByHost().keySet().stream())
         .distinct()
-        .filter(host -> host != context.localHost && findCandidate(object, host) != null)
+        .filter(host -> host != context.localHost && findCandidate(shard, host) != null)
         .forEach(
             host -> {
               context.outbox.sendTransfer(
-                  host, TransferMessage.newBuilder().addOfferedObjects(object));
+                  host, TransferMessage.newBuilder().addOfferedShards(shard));
             });
   }
 
   /** Keeps n earlier spares. One that is placed in a group without a quorum has no copy yet. */
-  private void recordSpares(int object, Group group) {
+  private void recordSpares(int shard, Group group) {
     if (!Views.hasQuorum(group.getView())) {
-      outageIntervalsByObject.merge(object, 1, Integer::sum);
+      outageIntervalsByShard.merge(shard, 1, Integer::sum);
       return;
     }
-    outageIntervalsByObject.remove(object);
+    outageIntervalsByShard.remove(shard);
     LinkedHashSet<Integer> hosts =
-        spareHostsByObject.computeIfAbsent(object, _ -> new LinkedHashSet<>());
+        spareHostsByShard.computeIfAbsent(shard, _ -> new LinkedHashSet<>());
     group.getCandidatesList().stream()
         .filter(candidate -> group.getSpareReplicaIdsList().contains(candidate.getReplicaId()))
         .forEach(spare -> hosts.addLast(spare.getHost()));
@@ -131,24 +131,24 @@ final class CandidateReports {
     }
   }
 
-  private void sendReport(int object, Group group) {
+  private void sendReport(int shard, Group group) {
     int domain = context.clusterState.getRoster().getDomainOf(context.localHost);
     if (group.getCandidatesCount() == 0
         || Views.hasQuorum(group.getView())
-        || WitnessSelection.selectWitness(context.clusterState, domain, object)
+        || WitnessSelection.selectWitness(context.clusterState, domain, shard)
             != context.localHost) {
       return;
     }
     CandidateReport report =
         CandidateReport.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .addAllCandidates(group.getCandidatesList())
             .build();
     // The log removes a member whose domain has no validator, so a current one needs no report.
     Set<Integer> holders =
-        new TreeSet<>(spareHostsByObject.getOrDefault(object, new LinkedHashSet<>()));
+        new TreeSet<>(spareHostsByShard.getOrDefault(shard, new LinkedHashSet<>()));
     group.getFormerMembersList().forEach(member -> holders.add(member.getHost()));
-    if (outageIntervalsByObject.getOrDefault(object, 0) * REPORT_INTERVAL_MS > LIFETIME_MS) {
+    if (outageIntervalsByShard.getOrDefault(shard, 0) * REPORT_INTERVAL_MS > LIFETIME_MS) {
       // A restart forgets the spares. Every host of a domain without a validator is in purgatory.
       context
           .clusterState

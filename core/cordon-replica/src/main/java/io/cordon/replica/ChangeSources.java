@@ -31,7 +31,7 @@ final class ChangeSources {
       // A command takes CHANGE_HISTORY_STATE_UNAVAILABLE for a gap.
       return ReplicaStatus.getDefaultInstance();
     }
-    int object = copy.role.getObject();
+    int object = copy.role.getShard();
     if (!needsHistory(copy)
         && !(RetirementPolicy.isActive(copy)
             && Views.hasQuorum(context.clusterState.getGroup(object).getView()))) {
@@ -47,7 +47,7 @@ final class ChangeSources {
     Map<Integer, ExecutionPipeline> executions = new TreeMap<>();
     for (Replica copy : copies) {
       if (needsHistory(copy)) {
-        executions.put(copy.role.getObject(), copy.execution);
+        executions.put(copy.role.getShard(), copy.execution);
       }
     }
     return executions;

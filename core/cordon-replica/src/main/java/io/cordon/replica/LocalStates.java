@@ -27,7 +27,7 @@ final class LocalStates {
   private static final long LEASE_MS = 1_000;
 
   /** The one state that a client is downloading. A busy copy drops it within seconds. */
-  private record Pin(int object, long height, ObjectState state, long expiryMs) {}
+  private record Pin(int shard, long height, ObjectState state, long expiryMs) {}
 
   private final Map<Integer, Pin> pinsByClient = new HashMap<>();
   private final ReplicaContext context;
@@ -38,10 +38,10 @@ final class LocalStates {
     this.replicas = replicas;
   }
 
-  StateOffers listOffers(int object) {
+  StateOffers listOffers(int shard) {
 
     List<StateOffer> offers = new ArrayList<>();
-    for (Replica copy : replicas.getCopies(object)) {
+    for (Replica copy : replicas.getCopies(shard)) {
       collectStates(copy)
           .forEach(
               (height, state) ->
@@ -54,8 +54,8 @@ final class LocalStates {
     offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
     return StateOffers.newBuilder()
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
-        .setLoading(replicas.getCopies(object).stream().anyMatch(LocalStates::isLoading))
-        .setBlockedCopyHeight(getBlockedCopyHeight(object))
+        .setLoading(replicas.getCopies(shard).stream().anyMatch(LocalStates::isLoading))
+        .setBlockedCopyHeight(getBlockedCopyHeight(shard))
         .build();
   }
 
@@ -68,8 +68,7 @@ final class LocalStates {
       return false;
     }
 
-    Pin pin =
-        new Pin(chunk.getObject(), chunk.getHeight(), state, context.getNowMs() + PIN_IDLE_MS);
+    Pin pin = new Pin(chunk.getShard(), chunk.getHeight(), state, context.getNowMs() + PIN_IDLE_MS);
     if (pinsByClient.put(client, pin) == null) {
       expirePin(client);
     }
@@ -82,7 +81,7 @@ final class LocalStates {
   void renewLeases() {
     for (Pin pin : pinsByClient.values()) {
       replicas
-          .getCopies(pin.object())
+          .getCopies(pin.shard())
           .forEach(copy -> copy.store.versions.retainState(pin.height(), LEASE_MS));
     }
   }
@@ -94,8 +93,8 @@ final class LocalStates {
             && (!copy.execution.hasState() || copy.execution.isReplaying()));
   }
 
-  private long getBlockedCopyHeight(int object) {
-    return replicas.getCopies(object).stream()
+  private long getBlockedCopyHeight(int shard) {
+    return replicas.getCopies(shard).stream()
         .filter(copy -> copy.execution.isFaulted() || copy.execution.getBlockedMs() > 0)
         .filter(copy -> !collectStates(copy).isEmpty())
         .mapToLong(RetirementPolicy::getLastStoredHeight)
@@ -107,7 +106,7 @@ final class LocalStates {
     if (pinsByClient.get(client) instanceof Pin pin && pin.state().hasRoot(chunk.getStateRoot())) {
       return pin.state();
     }
-    for (Replica copy : replicas.getCopies(chunk.getObject())) {
+    for (Replica copy : replicas.getCopies(chunk.getShard())) {
       if (collectStates(copy).get(chunk.getHeight()) instanceof ObjectState state
           && state.hasRoot(chunk.getStateRoot())) {
         return state;

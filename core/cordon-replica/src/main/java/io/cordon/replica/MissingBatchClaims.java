@@ -20,16 +20,16 @@ import java.util.stream.Stream;
  */
 final class MissingBatchClaims {
   private final ReplicaContext context;
-  private final IntFunction<List<Replica>> copiesByObject;
+  private final IntFunction<List<Replica>> copiesByShard;
 
-  MissingBatchClaims(ReplicaContext context, IntFunction<List<Replica>> copiesByObject) {
+  MissingBatchClaims(ReplicaContext context, IntFunction<List<Replica>> copiesByShard) {
     this.context = context;
-    this.copiesByObject = copiesByObject;
+    this.copiesByShard = copiesByShard;
   }
 
   void submitClaim(Replica copy, long height) {
     OrderEntry entry = copy.order.getPosition(height).entry;
-    if (copiesByObject.apply(entry.getObject()).stream()
+    if (copiesByShard.apply(entry.getShard()).stream()
         .anyMatch(other -> other.batches.findBatch(entry.getBatchDigest()) != null)) {
       return;
     }
@@ -51,7 +51,7 @@ final class MissingBatchClaims {
   }
 
   boolean allowsSigning(Replica copy, long height) {
-    for (Replica other : copiesByObject.apply(copy.role.getObject())) {
+    for (Replica other : copiesByShard.apply(copy.role.getShard())) {
       for (MissingBatch claim : other.store.getRecord().getMissingBatchesList()) {
         if (!isExpired(claim)
             && claim.getHeight() <= height

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Gives probes access to one copy. */
 record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implements ProbedCopy {
   @Override
-  public int getObject() {
-    return copy.role.getObject();
+  public int getShard() {
+    return copy.role.getShard();
   }
 
   @Override

@@ -8,12 +8,12 @@ import java.util.List;
 
 /** Tells {@code cordon service recover} what this host has signed, and can still sign. */
 record RecoveryResponder(ReplicaContext context, ReplicaSet replicas, Endorser endorser) {
-  HostStatus prepareRecovery(int object) {
+  HostStatus prepareRecovery(int shard) {
     HostStatus.Builder status = HostStatus.newBuilder();
-    List<Replica> copies = replicas.getCopies(object);
+    List<Replica> copies = replicas.getCopies(shard);
     copies.forEach(copy -> status.addReplicas(copy.prepareRecovery()));
-    endorser.findResults(object).ifPresent(status::setEndorserResults);
-    if (replicas.findHolder(object) instanceof Replica learner
+    endorser.findResults(shard).ifPresent(status::setEndorserResults);
+    if (replicas.findHolder(shard) instanceof Replica learner
         && !learner.role.isMember()
         && Endorsements.isRequired(context.clusterState, learner.role.getGroup().getView())) {
       status.setEndorserResults(
@@ -27,7 +27,7 @@ record RecoveryResponder(ReplicaContext context, ReplicaSet replicas, Endorser e
           copies.stream().mapToLong(RecoveryResponder::getPrunedHeight).max().orElse(0);
       context
           .freezes
-          .acknowledgeFreeze(object)
+          .acknowledgeFreeze(shard)
           .ifPresent(freeze -> status.setFreeze(freeze.setPrunedHeight(prunedHeight)));
     }
     return status.build();

@@ -55,7 +55,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One local copy of an object. It connects the parts and routes events to them. */
+/** One local copy of a shard. It connects the parts and routes events to them. */
 final class Replica implements ExecutionPipeline.Listener {
   private static final int COMPACTION_TICKS = 5;
 
@@ -134,12 +134,10 @@ final class Replica implements ExecutionPipeline.Listener {
     overdueReports =
         new OverdueReports(
             context.cluster.getParameters(),
-            !context
-                .cluster
-                .getGenesis()
-                .getObjects(role.getObject())
-                .getInitialStateRoot()
-                .isEmpty());
+            !context.cluster.getInitialShards().stream()
+                .anyMatch(
+                    initial ->
+                        initial.shard() == role.getShard() && initial.stateRoot().isEmpty()));
     joiner = new JoinRequester(context, role, store, execution, checkpoints);
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
     headerDisputes = new HeaderDisputes(context, role, order, prover);
@@ -243,7 +241,7 @@ final class Replica implements ExecutionPipeline.Listener {
     if (tickCount % COMPACTION_TICKS == 0) {
       headers.expireHeaders();
       compactor.compactCopy(
-          execution.getReleasedHeight(), changes.getDurableHeight(role.getObject()));
+          execution.getReleasedHeight(), changes.getDurableHeight(role.getShard()));
     }
   }
 
@@ -369,7 +367,7 @@ final class Replica implements ExecutionPipeline.Listener {
 
   ReplicaStatus getStatus() {
     return ChangeSources.getStatus(context, this).toBuilder()
-        .setObject(role.getObject())
+        .setShard(role.getShard())
         .setReplicaId(role.getReplicaId())
         .setPhase(getPhase().getLabel())
         .setServing(
@@ -386,7 +384,7 @@ final class Replica implements ExecutionPipeline.Listener {
     OrderLog.Position position = order.getPosition(height);
     return position.signable
         && role.canSign(position.entry)
-        && !context.isSigningSuspended(role.getObject())
+        && !context.isSigningSuspended(role.getShard())
         && missingBatchClaims.allowsSigning(this, height)
         && (signedResults.isSigned(height)
             || (fence.allowsSigning(height) && !signedResults.hasSignedResult(height)));
@@ -397,7 +395,7 @@ final class Replica implements ExecutionPipeline.Listener {
     context.signer.signHeader(role.getReplicaId(), header, callback);
   }
 
-  /** Fences the copy if its object has failed, and returns its status with its results. */
+  /** Fences the copy if its shard has failed, and returns its status with its results. */
   ReplicaStatus prepareRecovery() {
     if ((execution.isFaulted() || findOverdueEntry(/* baseHeight= */ 0) != null)
         && store.isWritable()) {
@@ -437,7 +435,7 @@ final class Replica implements ExecutionPipeline.Listener {
    */
   boolean mayHaveFencedMembers() {
     return fence.isSet()
-        || context.freezes.isFrozen(role.getObject())
+        || context.freezes.isFrozen(role.getShard())
         || findOverdueEntry(/* baseHeight= */ 0) != null;
   }
 

@@ -100,8 +100,8 @@ public final class ReplicaHost {
         new Endorser(
             context,
             replicas.changes,
-            (object, height) ->
-                replicas.getCopies(object).stream().anyMatch(copy -> copy.hasBatch(height)));
+            (shard, height) ->
+                replicas.getCopies(shard).stream().anyMatch(copy -> copy.hasBatch(height)));
     witness =
         new Witness(
             context.probes,
@@ -137,7 +137,7 @@ public final class ReplicaHost {
         c -> c.proposer.admission.getWaitingCount());
     registerGauge(
         "admission_limited",
-        "Objects whose requests are being refused for overload",
+        "Shards whose requests are being refused for overload",
         c -> c.proposer.admission.isOverloaded() ? 1 : 0);
     registerGauge("waiting_headers", "Headers to compare", c -> c.headers.getWaitingCount());
     registerGauge("state_versions", "Kept checkpoint states", c -> c.checkpoints.getStateCount());
@@ -212,8 +212,8 @@ public final class ReplicaHost {
     if (status.getSequence() == HistoryFetcher.QUERY_SEQUENCE) {
       TransferMessage.Builder entries = TransferMessage.newBuilder();
       status
-          .getObjectsList()
-          .forEach(object -> entries.addAllEntries(object.getUpdate().getEntriesList().reversed()));
+          .getShardsList()
+          .forEach(shard -> entries.addAllEntries(shard.getUpdate().getEntriesList().reversed()));
       handleTransferMessage(context.localHost, entries.build());
       return;
     }
@@ -226,8 +226,8 @@ public final class ReplicaHost {
     return endorser.isExpectedSender(host);
   }
 
-  public Set<Integer> getEndorsedObjects() {
-    return endorser.getFollowedObjects();
+  public Set<Integer> getEndorsedShards() {
+    return endorser.getFollowedShards();
   }
 
   /**
@@ -245,8 +245,14 @@ public final class ReplicaHost {
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */
   public void onRequest(ClientConnection connection, ClientMessage message) {
+    int object = message.getRequest().getRequest().getObject();
+    int shard =
+        context.cluster.isKnownObject(object)
+            ? context.clusterState.getShardMap().getShardOf(object)
+            : -1;
     intake.acceptCall(
-        new ClientCall(connection, message, context.getNowMs(), requestStatistics.startRequest()));
+        new ClientCall(
+            connection, message, shard, context.getNowMs(), requestStatistics.startRequest()));
   }
 
   /** Keeps the key with which a client session tags its requests for this host. */
@@ -289,7 +295,7 @@ public final class ReplicaHost {
             .setProcessId(processId)
             .setUptimeMs(context.getNowMs() - startTimeMs);
     for (HeaderReference reference : audit.getHeadersList()) {
-      if (replicas.getCopies(reference.getObject()).stream()
+      if (replicas.getCopies(reference.getShard()).stream()
           .anyMatch(
               copy ->
                   copy.order.findHeader(reference.getHeight()) instanceof ResultHeader own
@@ -327,8 +333,8 @@ public final class ReplicaHost {
     return replicas.changes.findRebuildReason(replicas.isDiskLost());
   }
 
-  public StateOffers listStateOffers(int object) {
-    return localStates.listOffers(object);
+  public StateOffers listStateOffers(int shard) {
+    return localStates.listOffers(shard);
   }
 
   public RequestSummary createRequestSummary() {
@@ -343,26 +349,26 @@ public final class ReplicaHost {
     return report.build();
   }
 
-  /** Fences the host's member of {@code object} if that has failed, and returns its results. */
-  public HostStatus prepareRecovery(int object) {
-    return new RecoveryResponder(context, replicas, endorser).prepareRecovery(object);
+  /** Fences the host's member of {@code shard} if that has failed, and returns its results. */
+  public HostStatus prepareRecovery(int shard) {
+    return new RecoveryResponder(context, replicas, endorser).prepareRecovery(shard);
   }
 
-  /** Returns one status for each local copy, retired ones included, in order of object. */
   /** Returns why the host refuses new requests, or an empty string. */
   public String findDiskShortage() {
     return replicas.getDiskPressure().findShortage();
   }
 
+  /** Returns one status for each local copy, retired ones included, in order of shard. */
   public List<ReplicaStatus> getStatuses() {
     return replicas.listCopies().stream().map(Replica::getStatus).toList();
   }
 
-  /** Returns the objects whose order this host follows, in ascending order. */
-  public List<Integer> getHeldObjects() {
+  /** Returns the shards whose order this host follows, in ascending order. */
+  public List<Integer> getHeldShards() {
     return replicas.listCopies().stream()
         .filter(copy -> !RetirementPolicy.isAbandoned(copy))
-        .map(copy -> copy.role.getObject())
+        .map(copy -> copy.role.getShard())
         .distinct()
         .toList();
   }
@@ -370,7 +376,7 @@ public final class ReplicaHost {
   private void handleReplicaMessage(int host, ReplicaMessage message) {
     grants.handleMessage(host, message);
     for (Proposal proposal : Proposal.listProposals(host, message)) {
-      for (Replica copy : replicas.getCopies(proposal.batch().getObject())) {
+      for (Replica copy : replicas.getCopies(proposal.batch().getShard())) {
         if (copy.role.isRecentPeer(host)) {
           copy.acceptProposal(proposal);
         }
@@ -382,7 +388,7 @@ public final class ReplicaHost {
       }
     }
     for (var query : message.getSignerQueriesList()) {
-      replicas.getCopies(query.getObject()).forEach(c -> c.complainant.acceptQuery(host, query));
+      replicas.getCopies(query.getShard()).forEach(c -> c.complainant.acceptQuery(host, query));
     }
   }
 
@@ -391,7 +397,7 @@ public final class ReplicaHost {
       context.metrics.rejectedItems.accept(1);
       return;
     }
-    for (Replica copy : replicas.getCopies(header.getHeader().getObject())) {
+    for (Replica copy : replicas.getCopies(header.getHeader().getShard())) {
       if (copy.role.isRecentPeer(header.getSignature().getHost())) {
         handler.accept(copy);
       }
@@ -410,13 +416,13 @@ public final class ReplicaHost {
     handleTransferMessage(
         host, TransferMessage.newBuilder().addAllBatches(message.getRelayedBatchesList()).build());
     Stream.concat(
-            message.getRelayedHeadersList().stream().map(item -> item.getHeader().getObject()),
-            message.getRelayedBatchesList().stream().map(Batch::getObject))
+            message.getRelayedHeadersList().stream().map(item -> item.getHeader().getShard()),
+            message.getRelayedBatchesList().stream().map(Batch::getShard))
         .map(replicas::findHolder)
         .filter(Objects::nonNull)
         .forEach(member -> member.requester.recordDelivery(host));
     for (Demand demand : message.getDemandsList()) {
-      if (replicas.findHolder(demand.getObject()) instanceof Replica holder) {
+      if (replicas.findHolder(demand.getShard()) instanceof Replica holder) {
         holder.responder.acceptDemand(host, demand);
       }
     }
@@ -429,16 +435,16 @@ public final class ReplicaHost {
     endorser.handleMessage(host, message);
     for (SignedHeader endorsement : message.getEndorsementsList()) {
       replicas
-          .getCopies(endorsement.getHeader().getObject())
+          .getCopies(endorsement.getHeader().getShard())
           .forEach(copy -> copy.endorsements.acceptEndorsement(host, endorsement));
     }
     for (MissingProofs missing : message.getMissingProofsList()) {
-      if (replicas.findHolder(missing.getObject()) instanceof Replica holder) {
+      if (replicas.findHolder(missing.getShard()) instanceof Replica holder) {
         holder.endorsements.sendMissingProofs(host, missing);
       }
     }
-    for (int object : new TreeSet<>(message.getOfferedObjectsList())) {
-      replicas.getCopies(object).forEach(copy -> copy.endorsements.requestBatches(host));
+    for (int shard : new TreeSet<>(message.getOfferedShardsList())) {
+      replicas.getCopies(shard).forEach(copy -> copy.endorsements.requestBatches(host));
     }
     handleTransferMessage(
         host,
@@ -454,24 +460,24 @@ public final class ReplicaHost {
     message.getHistoryRequestsList().forEach(r -> transferServer.serveHistory(host, r));
     message.getChunkRequestsList().forEach(r -> transferServer.serveChunk(host, r));
     message.getChunkRequestsList().forEach(r -> unlistedSources.openRequestedFile(host, r));
-    message.getOfferedObjectsList().stream()
-        .limit(context.cluster.getObjectCount())
-        .forEach(object -> unlistedSources.acceptOffer(host, object));
+    message.getOfferedShardsList().stream()
+        .limit(context.clusterState.getShardCount())
+        .forEach(shard -> unlistedSources.acceptOffer(host, shard));
     for (ChunkReply reply : message.getChunkRepliesList()) {
-      for (Replica copy : replicas.getCopies(reply.getRequest().getObject())) {
+      for (Replica copy : replicas.getCopies(reply.getRequest().getShard())) {
         copy.loader.acceptReply(host, reply);
       }
     }
     Set<Replica> advancedCopies = new LinkedHashSet<>();
     for (OrderEntry entry : message.getEntriesList()) {
-      for (Replica copy : replicas.getCopies(entry.getObject())) {
+      for (Replica copy : replicas.getCopies(entry.getShard())) {
         if (copy.acceptFetchedEntry(host, entry)) {
           advancedCopies.add(copy);
         }
       }
     }
     for (Batch batch : message.getBatchesList()) {
-      for (Replica copy : replicas.getCopies(batch.getObject())) {
+      for (Replica copy : replicas.getCopies(batch.getShard())) {
         if (copy.acceptFetchedBatch(host, batch)) {
           advancedCopies.add(copy);
         }

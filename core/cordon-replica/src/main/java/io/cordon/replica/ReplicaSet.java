@@ -44,18 +44,18 @@ final class ReplicaSet {
   private final ReplayOrder replayOrder = new ReplayOrder();
 
   /** Each list is immutable, and the oldest copy comes first. */
-  private final TreeMap<Integer, List<Replica>> copiesByObject = new TreeMap<>();
+  private final TreeMap<Integer, List<Replica>> copiesByShard = new TreeMap<>();
 
-  /** The id that this host has resigned, for each object whose group still lists it. */
+  /** The id that this host has resigned, for each shard whose group still lists it. */
   private final Map<Integer, Long> resignedIds = new TreeMap<>();
 
-  /** For each object, the last candidate id whose new copy got stuck and was replaced. */
+  /** For each shard, the last candidate id whose new copy got stuck and was replaced. */
   private final Map<Integer, Long> repeatingIds = new TreeMap<>();
 
   /** It is repeated with the resignations that it explains. */
   private @Nullable MemoryReport memoryReport;
 
-  /** An immutable list of {@link #copiesByObject}, or null after a change. */
+  /** An immutable list of {@link #copiesByShard}, or null after a change. */
   private @Nullable List<Replica> allCopies;
 
   private long nextResignationMs = Long.MIN_VALUE;
@@ -81,8 +81,8 @@ final class ReplicaSet {
     return stores.isLost();
   }
 
-  List<Replica> getCopies(int object) {
-    return copiesByObject.getOrDefault(object, List.of());
+  List<Replica> getCopies(int shard) {
+    return copiesByShard.getOrDefault(shard, List.of());
   }
 
   StoredResultLimit getStoredResultLimit() {
@@ -99,18 +99,18 @@ final class ReplicaSet {
 
   List<Replica> listCopies() {
     if (allCopies == null) {
-      allCopies = copiesByObject.values().stream().flatMap(List::stream).toList();
+      allCopies = copiesByShard.values().stream().flatMap(List::stream).toList();
     }
     return allCopies;
   }
 
-  @Nullable Replica findMember(int object) {
-    return findHolder(object) instanceof Replica copy && copy.role.isMember() ? copy : null;
+  @Nullable Replica findMember(int shard) {
+    return findHolder(shard) instanceof Replica copy && copy.role.isMember() ? copy : null;
   }
 
-  /** Returns the copy of the host's member or complete learner of {@code object}, or null. */
-  @Nullable Replica findHolder(int object) {
-    for (Replica copy : getCopies(object)) {
+  /** Returns the copy of the host's member or complete learner of {@code shard}, or null. */
+  @Nullable Replica findHolder(int shard) {
+    for (Replica copy : getCopies(shard)) {
       if (copy.role.isHolder()) {
         return copy;
       }
@@ -120,17 +120,17 @@ final class ReplicaSet {
 
   /** Returns whether the copy's id has already got stuck with another new copy. */
   boolean isRepeatedTransfer(Replica copy) {
-    return repeatingIds.get(copy.role.getObject()) instanceof Long replicaId
+    return repeatingIds.get(copy.role.getShard()) instanceof Long replicaId
         && replicaId == copy.role.getReplicaId();
   }
 
   void applyUpdate(ClusterUpdate update) {
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
-      int object = groupUpdate.getHead().getObject();
-      for (Replica copy : getCopies(object)) {
+      int shard = groupUpdate.getHead().getShard();
+      for (Replica copy : getCopies(shard)) {
         updateCopy(copy, groupUpdate);
       }
-      reconcileObject(groupUpdate);
+      reconcileShard(groupUpdate);
     }
     placementSeen = true;
   }
@@ -138,7 +138,7 @@ final class ReplicaSet {
   void handleTick() {
     context.transferPacer.handleTick();
     if (placementSeen) {
-      reconcileObjects();
+      reconcileShards();
     }
     for (Replica copy : listCopies()) {
       if (copy.tryStartTick()) {
@@ -174,9 +174,9 @@ final class ReplicaSet {
   }
 
   /** Creates a copy without an id from the state file of {@code origin}, to serve as a source. */
-  void createRetiredCopy(int object, Checkpoint origin) {
-    LOG.info("Loading the state file of object {} as a source", object);
-    createCopy(createHeadUpdate(object), /* replicaId= */ 0, origin, /* maySign= */ false);
+  void createRetiredCopy(int shard, Checkpoint origin) {
+    LOG.info("Loading the state file of shard {} as a source", shard);
+    createCopy(createHeadUpdate(shard), /* replicaId= */ 0, origin, /* maySign= */ false);
   }
 
   void submitResignations() {
@@ -198,7 +198,7 @@ final class ReplicaSet {
         instanceof Replica excess) {
       String reason = "the host's disk can hold only " + capacityBytes + " bytes of states";
       excess.role.resignId();
-      resignId(excess.role.getObject(), excess.role.getReplicaId(), reason);
+      resignId(excess.role.getShard(), excess.role.getReplicaId(), reason);
       memoryReport =
           MemoryReport.newBuilder()
               .setHost(context.localHost)
@@ -225,7 +225,7 @@ final class ReplicaSet {
 
   private void loadState(Replica copy) {
     copy.loader.startLoading(
-        /* hasOtherCopy= */ getCopies(copy.role.getObject()).size() > 1,
+        /* hasOtherCopy= */ getCopies(copy.role.getShard()).size() > 1,
         this::resignExcessCandidate);
   }
 
@@ -234,13 +234,13 @@ final class ReplicaSet {
     return context.clusterState.getCommitIndex() >= copy.store.getRecord().getCommitIndex();
   }
 
-  private void reconcileObjects() {
-    BitSet objects = context.clusterState.getPlacedObjects(context.localHost);
-    // Nothing is left to do for an object whose only copy is a holder in the current group.
-    copiesByObject.forEach(
-        (object, copies) ->
-            objects.set(
-                object,
+  private void reconcileShards() {
+    BitSet shards = context.clusterState.getPlacedShards(context.localHost);
+    // Nothing is left to do for a shard whose only copy is a holder in the current group.
+    copiesByShard.forEach(
+        (shard, copies) ->
+            shards.set(
+                shard,
                 copies.size() > 1
                     || !resignedIds.isEmpty()
                     || !copies.getFirst().role.isHolder()
@@ -248,16 +248,16 @@ final class ReplicaSet {
                         .getFirst()
                         .role
                         .getGroup()
-                        .equals(context.clusterState.getGroup(object))));
-    for (int object : objects.stream().toArray()) {
-      Group group = context.clusterState.getGroup(object);
-      for (Replica copy : getCopies(object)) {
+                        .equals(context.clusterState.getGroup(shard))));
+    for (int shard : shards.stream().toArray()) {
+      Group group = context.clusterState.getGroup(shard);
+      for (Replica copy : getCopies(shard)) {
         if (!copy.role.getGroup().equals(group)) {
-          updateCopy(copy, createHeadUpdate(object));
+          updateCopy(copy, createHeadUpdate(shard));
         }
       }
       if (Views.isPlacedOn(group, context.localHost)) {
-        reconcileObject(createHeadUpdate(object));
+        reconcileShard(createHeadUpdate(shard));
       }
     }
   }
@@ -265,7 +265,7 @@ final class ReplicaSet {
   /** An abandoned copy tracks only the group, which can lose its quorum and need it again. */
   private void updateCopy(Replica copy, GroupUpdate update) {
     if (isCurrent(copy)) {
-      Group group = context.clusterState.getGroup(copy.role.getObject());
+      Group group = context.clusterState.getGroup(copy.role.getShard());
       if (RetirementPolicy.isAbandoned(copy)) {
         copy.role.updateGroup(group, update.getHead().getHeight());
       }
@@ -276,25 +276,25 @@ final class ReplicaSet {
   }
 
   /** Gives the id that the group has on this host a copy, or resigns it. */
-  private void reconcileObject(GroupUpdate update) {
-    int object = update.getHead().getObject();
-    Group group = context.clusterState.getGroup(object);
+  private void reconcileShard(GroupUpdate update) {
+    int shard = update.getHead().getShard();
+    Group group = context.clusterState.getGroup(shard);
     Member member = Views.findByHost(group.getView().getMembersList(), context.localHost);
     Member local =
         member != null ? member : Views.findByHost(group.getCandidatesList(), context.localHost);
-    if (resignedIds.get(object) instanceof Long resignedId) {
+    if (resignedIds.get(shard) instanceof Long resignedId) {
       if (local != null && local.getReplicaId() == resignedId) {
         return;
       }
-      resignedIds.remove(object);
+      resignedIds.remove(shard);
     }
-    if (local == null || !getCopies(object).stream().allMatch(this::isCurrent)) {
+    if (local == null || !getCopies(shard).stream().allMatch(this::isCurrent)) {
       return;
     }
     long replicaId = local.getReplicaId();
-    if (findCopy(object, replicaId) instanceof Replica copy) {
+    if (findCopy(shard, replicaId) instanceof Replica copy) {
       if (member != null ? !copy.role.isMember() : copy.role.hasJoinedWithOtherCopy()) {
-        resignId(object, replicaId, "it did not join with this copy");
+        resignId(shard, replicaId, "it did not join with this copy");
       }
     } else if (member != null) {
       startMember(update, member);
@@ -302,7 +302,7 @@ final class ReplicaSet {
       startCandidate(update, replicaId);
     } else {
       // The feed can be old, so the id may have joined and signed with data that is now lost.
-      resignId(object, replicaId, "it was placed before this start and has no copy");
+      resignId(shard, replicaId, "it was placed before this start and has no copy");
     }
   }
 
@@ -311,15 +311,15 @@ final class ReplicaSet {
    * copy of that state cannot contradict it.
    */
   private void startMember(GroupUpdate update, Member member) {
-    int object = update.getHead().getObject();
-    if (member.getJoinHeight() > 0 || stores.isLost() || !getCopies(object).isEmpty()) {
-      resignId(object, member.getReplicaId(), "its data is gone");
+    int shard = update.getHead().getShard();
+    if (member.getJoinHeight() > 0 || stores.isLost() || !getCopies(shard).isEmpty()) {
+      resignId(shard, member.getReplicaId(), "its data is gone");
       return;
     }
     Checkpoint initial =
         Checkpoint.newBuilder()
-            .setOrderHash(context.cluster.computeInitialOrderHash(object))
-            .setStateRoot(context.cluster.getGenesis().getObjects(object).getInitialStateRoot())
+            .setOrderHash(context.cluster.computeInitialOrderHash(shard))
+            .setStateRoot(context.cluster.getInitialShards().get(shard).stateRoot())
             .build();
     createCopy(update, member.getReplicaId(), initial, /* maySign= */ true);
   }
@@ -332,10 +332,10 @@ final class ReplicaSet {
   }
 
   private void startCandidate(GroupUpdate update, long replicaId) {
-    int object = update.getHead().getObject();
-    Group group = context.clusterState.getGroup(object);
+    int shard = update.getHead().getShard();
+    Group group = context.clusterState.getGroup(shard);
     Replica reusable =
-        getCopies(object).stream()
+        getCopies(shard).stream()
             .filter(RetirementPolicy::isReusable)
             .max(Comparator.comparingLong(copy -> copy.execution.getExecutedHeight()))
             .orElse(null);
@@ -347,31 +347,31 @@ final class ReplicaSet {
   }
 
   private void reuseCopy(Replica copy, long replicaId) {
-    int object = copy.role.getObject();
-    LOG.info("Replica {} of object {} reuses a retired copy", replicaId, object);
+    int shard = copy.role.getShard();
+    LOG.info("Replica {} of shard {} reuses a retired copy", replicaId, shard);
     copy.role.rebindId(replicaId, context.clusterState.getCommitIndex());
-    copy.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
+    copy.applyUpdate(context.clusterState.getGroup(shard), createHeadUpdate(shard));
   }
 
   private void createCopy(GroupUpdate update, long replicaId, Checkpoint origin, boolean maySign) {
-    int object = update.getHead().getObject();
+    int shard = update.getHead().getShard();
     ReplicaRecord.Builder record =
         ReplicaRecord.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .setReplicaId(replicaId)
             .setCommitIndex(context.clusterState.getCommitIndex())
             .setMaySign(maySign)
             .setOrigin(origin);
     Replica copy = openCopy(stores.createStore(record));
     loadState(copy);
-    copy.applyUpdate(context.clusterState.getGroup(object), update);
+    copy.applyUpdate(context.clusterState.getGroup(shard), update);
   }
 
   private Replica openCopy(ReplicaStore store) {
     Replica copy = new Replica(context, store, missingBatchClaims, storedResults, changes);
-    List<Replica> copies = new ArrayList<>(getCopies(copy.role.getObject()));
+    List<Replica> copies = new ArrayList<>(getCopies(copy.role.getShard()));
     copies.add(copy);
-    copiesByObject.put(copy.role.getObject(), List.copyOf(copies));
+    copiesByShard.put(copy.role.getShard(), List.copyOf(copies));
     allCopies = null;
     return copy;
   }
@@ -380,7 +380,7 @@ final class ReplicaSet {
     ReplicaRole role = copy.role;
     if (RetirementPolicy.findFailure(copy) instanceof String failure) {
       replaceCopy(copy, failure);
-    } else if (RetirementPolicy.findDeletionReason(copy, getCopies(role.getObject()))
+    } else if (RetirementPolicy.findDeletionReason(copy, getCopies(role.getShard()))
         instanceof String reason) {
       deleteCopy(copy, reason);
     } else if (copy.needsReplay()
@@ -395,7 +395,7 @@ final class ReplicaSet {
   }
 
   private @Nullable Replica findSupersedingCopy(Replica candidate) {
-    return getCopies(candidate.role.getObject()).stream()
+    return getCopies(candidate.role.getShard()).stream()
         .filter(other -> RetirementPolicy.supersedesDownload(other, candidate))
         .findFirst()
         .orElse(null);
@@ -404,27 +404,27 @@ final class ReplicaSet {
   /** Ends the use of a copy by its id. An id that has not asked to join can take another copy. */
   private void replaceCopy(Replica copy, String failure) {
     ReplicaRole role = copy.role;
-    int object = role.getObject();
+    int shard = role.getShard();
     long replicaId = role.getReplicaId();
     boolean canRestart = role.isCandidate() && !copy.store.maySign();
     if (canRestart) {
-      LOG.info("Replica {} of object {} starts a transfer: {}", replicaId, object, failure);
+      LOG.info("Replica {} of shard {} starts a transfer: {}", replicaId, shard, failure);
       if (copy.store.isUnused()
           && RetirementPolicy.isStuck(copy, RetirementPolicy.CANDIDATE_STALL_MS)) {
-        repeatingIds.put(object, replicaId);
+        repeatingIds.put(shard, replicaId);
       }
       role.rebindId(/* replicaId= */ 0, context.clusterState.getCommitIndex());
       reviewCopy(copy);
       Checkpoint latest = Views.getLastUndisputed(role.getGroup());
-      createCopy(createHeadUpdate(object), replicaId, latest, /* maySign= */ false);
+      createCopy(createHeadUpdate(shard), replicaId, latest, /* maySign= */ false);
     } else {
       role.resignId();
-      resignId(object, replicaId, failure);
+      resignId(shard, replicaId, failure);
     }
   }
 
   private void reopenCopy(Replica copy) {
-    int object = copy.role.getObject();
+    int shard = copy.role.getShard();
     boolean resigned = copy.role.getState() == RoleState.RESIGNED;
     removeCopy(copy);
     Replica reopened = openCopy(stores.reopenStore(copy.store));
@@ -433,36 +433,36 @@ final class ReplicaSet {
     }
     loadState(reopened);
     if (copy.role.hasGroup()) {
-      reopened.applyUpdate(context.clusterState.getGroup(object), createHeadUpdate(object));
+      reopened.applyUpdate(context.clusterState.getGroup(shard), createHeadUpdate(shard));
     }
   }
 
   private void deleteCopy(Replica copy, String reason) {
     Invariants.checkInvariant(
         RetirementPolicy.isDeletable(copy),
-        "a copy of object %d may be the last holder of a write",
-        copy.role.getObject());
-    LOG.info("Deleting a copy of object {}: {}", copy.role.getObject(), reason);
+        "a copy of shard %d may be the last holder of a write",
+        copy.role.getShard());
+    LOG.info("Deleting a copy of shard {}: {}", copy.role.getShard(), reason);
     removeCopy(copy);
     stores.deleteStore(copy.store);
   }
 
   private void removeCopy(Replica copy) {
     copy.closeCopy();
-    int object = copy.role.getObject();
-    List<Replica> others = getCopies(object).stream().filter(other -> other != copy).toList();
-    copiesByObject.compute(object, (_, _) -> others.isEmpty() ? null : others);
+    int shard = copy.role.getShard();
+    List<Replica> others = getCopies(shard).stream().filter(other -> other != copy).toList();
+    copiesByShard.compute(shard, (_, _) -> others.isEmpty() ? null : others);
     allCopies = null;
   }
 
-  private void resignId(int object, long replicaId, String reason) {
-    LOG.warn("Replica {} of object {} resigns: {}", replicaId, object, reason);
-    resignedIds.put(object, replicaId);
+  private void resignId(int shard, long replicaId, String reason) {
+    LOG.warn("Replica {} of shard {} resigns: {}", replicaId, shard, reason);
+    resignedIds.put(shard, replicaId);
     context.outbox.getPayload().addResignedReplicaIds(replicaId);
   }
 
-  private @Nullable Replica findCopy(int object, long replicaId) {
-    for (Replica copy : getCopies(object)) {
+  private @Nullable Replica findCopy(int shard, long replicaId) {
+    for (Replica copy : getCopies(shard)) {
       if (copy.role.getReplicaId() == replicaId) {
         return copy;
       }
@@ -470,7 +470,7 @@ final class ReplicaSet {
     return null;
   }
 
-  private GroupUpdate createHeadUpdate(int object) {
-    return GroupUpdate.newBuilder().setHead(context.clusterState.getHead(object)).build();
+  private GroupUpdate createHeadUpdate(int shard) {
+    return GroupUpdate.newBuilder().setHead(context.clusterState.getHead(shard)).build();
   }
 }

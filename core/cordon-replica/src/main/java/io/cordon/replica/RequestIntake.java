@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.Copies;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
@@ -92,7 +92,7 @@ final class RequestIntake {
     }
     if (rejection != null) {
       refuseCall(call, rejection);
-    } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
+    } else if (replicas.findHolder(call.getShard()) instanceof Replica replica) {
       AdmissionQueue admission = replica.proposer.admission;
       admission.addCall(
           getSource(call),
@@ -153,23 +153,23 @@ final class RequestIntake {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE, Limits.UNCONFIRMED_TIME_REASON);
     }
-    if (context.freezes.isFrozen(call.getObject())) {
+    if (context.freezes.isFrozen(call.getShard())) {
       return new Rejection(
-          RefusalReason.REFUSAL_REASON_UNAVAILABLE, FrozenObjects.describeFreeze(call.getObject()));
+          RefusalReason.REFUSAL_REASON_UNAVAILABLE, FrozenShards.describeFreeze(call.getShard()));
     }
-    if (!Views.hasQuorum(context.clusterState.getGroup(call.getObject()).getView())) {
+    if (!Views.hasQuorum(context.clusterState.getGroup(call.getShard()).getView())) {
       return Proposer.NO_QUORUM;
     }
-    if (context.clusterState.getGroup(call.getObject()).getLacksHolders()) {
+    if (context.clusterState.getGroup(call.getShard()).getLacksHolders()) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_UNAVAILABLE,
-          Copies.describeMissingHolders(call.getObject(), context.clusterState.getRoster()));
+          Copies.describeMissingHolders(call.getShard(), context.clusterState.getRoster()));
     }
     if (rates.get(call.getClient()) instanceof ClientRate rate
         && context.getNowMs() < rate.refusedUntilMs) {
       return RATE_LIMITED;
     }
-    Replica replica = replicas.findHolder(call.getObject());
+    Replica replica = replicas.findHolder(call.getShard());
     String diskShortage = replicas.getDiskPressure().findShortage();
     if (replica != null && !diskShortage.isEmpty() && !admitsDespiteShortage(replica)) {
       return new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, diskShortage);
@@ -177,7 +177,7 @@ final class RequestIntake {
     if (replica != null && replicas.lacksVersionMemory(replica)) {
       return new Rejection(
           RefusalReason.REFUSAL_REASON_OVERLOADED,
-          "the object's uncertified state versions exceed the host's memory");
+          "the shard's uncertified state versions exceed the host's memory");
     }
     return replica == null ? Proposer.NOT_MEMBER : replica.proposer.findRejection();
   }
@@ -187,7 +187,7 @@ final class RequestIntake {
         && replicas
             .getDiskPressure()
             .admitsRequest(
-                replica.role.getObject(),
+                replica.role.getShard(),
                 replica.store.versions,
                 state,
                 context.clusterState.getLogTimeMs(),
@@ -221,7 +221,7 @@ final class RequestIntake {
       rates.put(call.getClient(), rate);
     }
     int cost =
-        replicas.findMember(call.getObject()) != null ? 1 : Math.min(limit, LEARNER_RATE_COST);
+        replicas.findMember(call.getShard()) != null ? 1 : Math.min(limit, LEARNER_RATE_COST);
     if (!rate.bucket.tryAcquire(cost, context.getNowMs())) {
       rate.refusedUntilMs = context.getNowMs() + BACKOFF_MS;
       return RATE_LIMITED;
@@ -244,21 +244,21 @@ final class RequestIntake {
   private void admitCall(ClientCall call, Client client, long resultExpiryMs) {
     Rejection rejection = checkAvailability(call);
     if (rejection == null
-        && replicas.findHolder(call.getObject()) instanceof Replica holder
+        && replicas.findHolder(call.getShard()) instanceof Replica holder
         && !storedResults.admitsRequest(holder, call.request.getRequest(), resultExpiryMs)) {
       rejection =
           new Rejection(
               RefusalReason.REFUSAL_REASON_UNAVAILABLE,
-              "the object's stored results exceed their share of the host's disk space");
+              "the shard's stored results exceed their share of the host's disk space");
     }
     if (rejection == null) {
       rejection = chargeClient(call, client);
     }
     if (rejection != null) {
       refuseCall(call, rejection);
-    } else if (replicas.findHolder(call.getObject()) instanceof Replica replica) {
+    } else if (replicas.findHolder(call.getShard()) instanceof Replica replica) {
       if (!replicas.getDiskPressure().findShortage().isEmpty()) {
-        replicas.getDiskPressure().recordAdmission(call.getObject(), replica.getStateBytes());
+        replicas.getDiskPressure().recordAdmission(call.getShard(), replica.getStateBytes());
         call.extraPurgeUnits =
             replicas.getDiskPressure().getExtraPurgeUnits(replica.store.versions);
       }
@@ -289,12 +289,12 @@ final class RequestIntake {
     public Supplier<Optional<String>> prepareTask() {
       Request request = call.request.getRequest();
       ObjectState limitedState =
-          replicas.findHolder(call.getObject()) instanceof Replica holder
+          replicas.findHolder(call.getShard()) instanceof Replica holder
               ? storedResults.findLimitedState(holder, request)
               : null;
       return () -> {
         try {
-          context.authenticator.verifyRequest(call.request, call.getObject(), clients);
+          context.authenticator.verifyRequest(call.request, call.getShard(), clients);
           if (limitedState != null) {
             resultExpiryMs = StoredResultLimit.findResultExpiryMs(limitedState, request);
           }

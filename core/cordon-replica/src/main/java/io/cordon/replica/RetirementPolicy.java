@@ -127,7 +127,7 @@ final class RetirementPolicy {
     return isEmpty(copy)
         || (role.hasGroup()
             && role.isSuccessor(Views.getSettledCheckpoint(role.getGroup()))
-            && copy.changes.getDurableHeight(role.getObject()) >= role.getGroup().getSettledHeight()
+            && copy.changes.getDurableHeight(role.getShard()) >= role.getGroup().getSettledHeight()
             && !copy.isFormerHolder()
             && !mayBeOnlySource(copy)
             && !copy.isHostInPurgatory()
@@ -138,7 +138,7 @@ final class RetirementPolicy {
    * Returns why the copy is not needed, or null. A captured group can certify a wrong root, so a
    * copy that could prove that stays until this host has itself reproduced a later checkpoint.
    */
-  static @Nullable String findDeletionReason(Replica copy, List<Replica> copiesOfObject) {
+  static @Nullable String findDeletionReason(Replica copy, List<Replica> copiesOfShard) {
     if (!copy.role.isRetired() || !isDeletable(copy)) {
       return null;
     }
@@ -157,7 +157,7 @@ final class RetirementPolicy {
     if (hasReproducedSuccessor(copy)) {
       return "it has reproduced a checkpoint of a later view";
     }
-    for (Replica other : copiesOfObject) {
+    for (Replica other : copiesOfShard) {
       if ((other.role.isMember() || other.role.isSpare())
           && other.checkpoints.getLastAgreed() instanceof Checkpoint agreed
           && agreed.getHeight() > other.store.getRecord().getOrigin().getHeight()

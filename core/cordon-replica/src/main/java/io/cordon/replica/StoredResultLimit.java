@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the results that objects store for repeats, whose number and lifetime clients choose. A
- * host that is short of disk space admits no request, and votes for no batch, of an object that
+ * Limits the results that shards store for repeats, whose number and lifetime clients choose. A
+ * host that is short of disk space admits no request, and votes for no batch, of a shard that
  * stores more than its share of them. Repeats are exempt: they store nothing, and a request whose
  * repeats were refused for its whole retention would execute again.
  */
@@ -143,7 +143,7 @@ final class StoredResultLimit {
     Consumer<long[]> finisher =
         expiriesMs -> {
           lookupBytesByHost.merge(host, -byteCount, Integer::sum);
-          if (replicas.getCopies(member.role.getObject()).contains(member)) {
+          if (replicas.getCopies(member.role.getShard()).contains(member)) {
             callback.accept(refusesBatch(member, digest, batch, expiriesMs));
           }
         };
@@ -207,7 +207,7 @@ final class StoredResultLimit {
               instanceof ObjectState certified) {
         proof
             .addStatesBuilder()
-            .setObject(copy.role.getObject())
+            .setShard(copy.role.getShard())
             .setProof(StateSizes.createProof(certified));
         totalBytes += certified.getByteCount();
         exceedsShare |= copy.equals(member) && exceedsShare(certified);

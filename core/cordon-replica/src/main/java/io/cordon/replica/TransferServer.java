@@ -28,7 +28,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves chunks, entries and batches from any local copy to the hosts of the object's group. */
+/** Serves chunks, entries and batches from any local copy to the hosts of the shard's group. */
 final class TransferServer {
   static final int MAX_ENTRIES_PER_REPLY = 2048;
 
@@ -53,9 +53,9 @@ final class TransferServer {
         || !context.getNewestRoster().isKnownHost(host)) {
       return;
     }
-    boolean reported = candidateReports.findCandidate(request.getObject(), host) != null;
+    boolean reported = candidateReports.findCandidate(request.getShard(), host) != null;
     Set<ByteString> servedDigests = new HashSet<>();
-    for (Replica replica : replicas.getCopies(request.getObject())) {
+    for (Replica replica : replicas.getCopies(request.getShard())) {
       if (reported || replica.role.isRecentPeer(host)) {
         TransferMessage.Builder reply = TransferMessage.newBuilder();
         addEntries(host, replica.order, request, reply);
@@ -73,9 +73,9 @@ final class TransferServer {
     }
     ChunkReply.Builder reply = ChunkReply.newBuilder().setRequest(request);
     // Only a group without a quorum has reported candidates.
-    Member reported = candidateReports.findCandidate(request.getObject(), host);
+    Member reported = candidateReports.findCandidate(request.getShard(), host);
     boolean mayHaveState = false;
-    for (Replica replica : replicas.getCopies(request.getObject())) {
+    for (Replica replica : replicas.getCopies(request.getShard())) {
       Member requester =
           reported != null ? reported : findRequester(replica.role, host, request.getHeight());
       ObjectState state =
@@ -113,7 +113,7 @@ final class TransferServer {
   boolean exportBackupChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
     // Pins and export jobs are keyed by host index, which is never negative.
     int requester = -1 - client;
-    for (Replica replica : replicas.getCopies(chunk.getObject())) {
+    for (Replica replica : replicas.getCopies(chunk.getShard())) {
       if (replica.checkpoints.pinState(
                   requester, chunk.getHeight(), chunk.getStateRoot(), context.getNowMs())
               instanceof ObjectState state
@@ -174,7 +174,7 @@ final class TransferServer {
       return;
     }
     long servedHeight =
-        quotas.advanceServedHeight(host, request.getObject(), request.getLastHeight());
+        quotas.advanceServedHeight(host, request.getShard(), request.getLastHeight());
     for (long height = request.getLastHeight();
         height >= request.getFirstHeight()
             && reply.getEntriesCount() < MAX_ENTRIES_PER_REPLY

@@ -28,7 +28,7 @@ final class UnlistedSources {
 
   private final ReplicaContext context;
   private final ReplicaSet replicas;
-  private final Map<Integer, FileCheck> fileChecksByObject = new HashMap<>();
+  private final Map<Integer, FileCheck> fileChecksByShard = new HashMap<>();
 
   UnlistedSources(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;
@@ -36,23 +36,23 @@ final class UnlistedSources {
   }
 
   void sendOffers() {
-    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
-      Group group = context.clusterState.getGroup(object);
+    for (int shard = 0; shard < context.clusterState.getShardCount(); shard++) {
+      Group group = context.clusterState.getGroup(shard);
       if (group.getCandidatesCount() > 0
           && !Views.hasQuorum(group.getView())
           && Views.findByHost(group.getView().getMembersList(), context.localHost) == null
           && !isFormerMember(group)
-          && (hasLoadedState(object) || hasStateFile(object, group))) {
+          && (hasLoadedState(shard) || hasStateFile(shard, group))) {
         for (int host : ReplicaRole.listOtherHosts(group.getCandidatesList(), context.localHost)) {
-          context.outbox.sendTransfer(host, TransferMessage.newBuilder().addOfferedObjects(object));
+          context.outbox.sendTransfer(host, TransferMessage.newBuilder().addOfferedShards(shard));
         }
       }
     }
   }
 
-  void acceptOffer(int host, int object) {
+  void acceptOffer(int host, int shard) {
     Roster roster = context.clusterState.getRoster();
-    for (Replica copy : replicas.getCopies(object)) {
+    for (Replica copy : replicas.getCopies(shard)) {
       if (roster.isActiveHost(host) && RetirementPolicy.mayBeOnlySource(copy)) {
         copy.role.offeredSources.addOffer(host, roster.getDomainOf(host), context.getNowMs());
         copy.loader.addSources();
@@ -62,21 +62,21 @@ final class UnlistedSources {
 
   /** Creates a retired copy from the state file, if {@code host} needs it and no copy has it. */
   void openRequestedFile(int host, ChunkRequest request) {
-    int object = request.getObject();
-    if (!context.cluster.isKnownObject(object)) {
+    int shard = request.getShard();
+    if (!context.clusterState.isKnownShard(shard)) {
       return;
     }
-    Group group = context.clusterState.getGroup(object);
+    Group group = context.clusterState.getGroup(shard);
     if (Views.isPlacedOn(group, host)
         && (!Views.hasQuorum(group.getView()) || isFormerMember(group))
-        && replicas.getCopies(object).stream().noneMatch(copy -> coversCheckpoint(copy, group))
-        && hasStateFile(object, group)
+        && replicas.getCopies(shard).stream().noneMatch(copy -> coversCheckpoint(copy, group))
+        && hasStateFile(shard, group)
         // One at a time, the first file is a source sooner.
         && replicas.listCopies().stream().noneMatch(UnlistedSources::isLoadingFile)) {
       Checkpoint checkpoint = Views.getLastUndisputed(group);
       // A file with a damaged later chunk is not read again until the next check.
-      recordFileCheck(object, checkpoint.getStateRoot(), /* usable= */ false);
-      replicas.createRetiredCopy(object, checkpoint);
+      recordFileCheck(shard, checkpoint.getStateRoot(), /* usable= */ false);
+      replicas.createRetiredCopy(shard, checkpoint);
     }
   }
 
@@ -84,32 +84,32 @@ final class UnlistedSources {
     return Views.findByHost(group.getFormerMembersList(), context.localHost) != null;
   }
 
-  private boolean hasLoadedState(int object) {
-    return replicas.getCopies(object).stream().anyMatch(RetirementPolicy::hasCheckpointState);
+  private boolean hasLoadedState(int shard) {
+    return replicas.getCopies(shard).stream().anyMatch(RetirementPolicy::hasCheckpointState);
   }
 
   /** Returns the result of the last check of the file, and starts the next one if it is due. */
-  private boolean hasStateFile(int object, Group group) {
+  private boolean hasStateFile(int shard, Group group) {
     Checkpoint checkpoint = Views.getLastUndisputed(group);
     ByteString root = checkpoint.getStateRoot();
     if ((checkpoint.getHeight() > 0 && !checkpoint.getRestored())
         || ObjectState.EMPTY.hasRoot(root)) {
       return false;
     }
-    if (fileChecksByObject.get(object) instanceof FileCheck check
+    if (fileChecksByShard.get(shard) instanceof FileCheck check
         && check.stateRoot().equals(root)
         && context.getNowMs() - check.timeMs() < FILE_CHECK_INTERVAL_MS) {
       return check.usable();
     }
-    recordFileCheck(object, root, /* usable= */ false);
+    recordFileCheck(shard, root, /* usable= */ false);
     context.environment.compute(
-        () -> context.initialStates.hasState(object, root),
-        usable -> recordFileCheck(object, root, usable));
+        () -> context.initialStates.hasState(shard, root),
+        usable -> recordFileCheck(shard, root, usable));
     return false;
   }
 
-  private void recordFileCheck(int object, ByteString stateRoot, boolean usable) {
-    fileChecksByObject.put(object, new FileCheck(stateRoot, usable, context.getNowMs()));
+  private void recordFileCheck(int shard, ByteString stateRoot, boolean usable) {
+    fileChecksByShard.put(shard, new FileCheck(stateRoot, usable, context.getNowMs()));
   }
 
   private static boolean coversCheckpoint(Replica copy, Group group) {

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Ten domains have one host each, so f is 3. Host 0 holds the object and has lost its feed. */
+/** Ten domains have one host each, so f is 3. Host 0 holds the shard and has lost its feed. */
 class CandidateReportsTest {
   private static final int REQUESTER = 9;
 

@@ -64,7 +64,7 @@ class ChangeReadinessTest {
     assertThat(pollReadiness(20_000)).isFalse();
   }
 
-  /** A holder that downloads the object's state answers without a report of it. */
+  /** A holder that downloads the shard's state answers without a report of it. */
   @Test
   void answeredRequestsDoNotShortenTheWaitForAMissingReport() {
     hostsWithoutCopy.addAll(Set.of(4, 5, 6));

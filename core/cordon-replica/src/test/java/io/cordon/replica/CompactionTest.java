@@ -10,20 +10,20 @@ import org.junit.jupiter.api.Test;
 
 class CompactionTest {
   @Test
-  void everyObjectGetsASnapshotWhileMoreAreDueThanTheDiskCanWrite() {
-    assertEveryObjectGetsASnapshot(/* slowsPageSyncs= */ false);
+  void everyShardGetsASnapshotWhileMoreAreDueThanTheDiskCanWrite() {
+    assertEveryShardGetsASnapshot(/* slowsPageSyncs= */ false);
   }
 
   @Test
-  void everyObjectGetsASnapshotWhilePageSyncsAreSlow() {
-    assertEveryObjectGetsASnapshot(/* slowsPageSyncs= */ true);
+  void everyShardGetsASnapshotWhilePageSyncsAreSlow() {
+    assertEveryShardGetsASnapshot(/* slowsPageSyncs= */ true);
   }
 
-  private static void assertEveryObjectGetsASnapshot(boolean slowsPageSyncs) {
-    int objectCount = 8;
+  private static void assertEveryShardGetsASnapshot(boolean slowsPageSyncs) {
+    int shardCount = 8;
     ReplicaHarness harness =
         new ReplicaHarness(
-            ReplicaHarness.createBuilder(4).setObjects(objectCount, 4),
+            ReplicaHarness.createBuilder(4).setObjects(shardCount, 4),
             _ -> InitialStateSource.NONE,
             1);
     harness.getHost(1).getSnapshotStorage().setSyncLatency(Latency.ofMs(400, 400));
@@ -32,13 +32,13 @@ class CompactionTest {
     }
     String payload = "x".repeat(Limits.MAX_REQUEST_PAYLOAD_BYTES);
     for (int round = 0; round < 100; round++) {
-      for (int object = 0; object < objectCount; object++) {
-        harness.sendRequest(0, harness.createRequest(0, object, payload));
+      for (int shard = 0; shard < shardCount; shard++) {
+        harness.sendRequest(0, harness.createRequest(0, shard, payload));
       }
       harness.cluster.runForMs(150);
     }
     assertThat(harness.getHost(1).getSnapshotStorage().listKeys(Table.REPLICA_STATE))
-        .hasSize(objectCount);
+        .hasSize(shardCount);
   }
 
   @Test

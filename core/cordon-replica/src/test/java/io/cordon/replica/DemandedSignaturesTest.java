@@ -25,14 +25,14 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Host 0 has witness 9 demand votes for a batch of each object, in the same round. */
+/** Host 0 has witness 9 demand votes for a batch of each shard, in the same round. */
 class DemandedSignaturesTest {
-  private static final int OBJECT_COUNT = 3;
+  private static final int SHARD_COUNT = 3;
   private static final int REQUEST_COUNT = 64;
 
   private final ReplicaHarness harness =
       new ReplicaHarness(
-          ReplicaHarness.createBuilder(7).setObjects(OBJECT_COUNT, 7),
+          ReplicaHarness.createBuilder(7).setObjects(SHARD_COUNT, 7),
           _ -> InitialStateSource.NONE,
           1);
   private final List<Answer> answers = new ArrayList<>();
@@ -54,12 +54,12 @@ class DemandedSignaturesTest {
   }
 
   @Test
-  void theObjectsOfAHostShareItsSignatureIndexes() {
+  void theShardsOfAHostShareItsSignatureIndexes() {
     demandVotes(UnaryOperator.identity());
 
     assertThat(harness.countVotes(1)).isOne();
     assertThat(answers)
-        .hasSize(OBJECT_COUNT - 1)
+        .hasSize(SHARD_COUNT - 1)
         .allMatch(answer -> answer.getVoteExemptions(0).hasOverlapping());
     assertThat(harness.getMetric(9, "witness_late_polls")).isZero();
   }
@@ -68,7 +68,7 @@ class DemandedSignaturesTest {
   void allocatedIndexesGetEveryVote() {
     demandVotes(new SignatureSchedule()::allocateIndexes);
 
-    assertThat(harness.countVotes(1)).isEqualTo(OBJECT_COUNT);
+    assertThat(harness.countVotes(1)).isEqualTo(SHARD_COUNT);
     assertThat(answers).isEmpty();
   }
 
@@ -78,7 +78,7 @@ class DemandedSignaturesTest {
     sendRequests(2, new SignatureSchedule()::allocateIndexes);
     harness.cluster.runForMs(2_000);
 
-    assertThat(harness.countVotes(1)).isEqualTo(2 * OBJECT_COUNT);
+    assertThat(harness.countVotes(1)).isEqualTo(2 * SHARD_COUNT);
     assertThat(answers).isEmpty();
   }
 
@@ -111,13 +111,13 @@ class DemandedSignaturesTest {
 
   private void sendRequests(int host, UnaryOperator<Reservation> allocator) {
     ProbeMessage.Builder message = ProbeMessage.newBuilder();
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      Batch batch = createBatch(host, object);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      Batch batch = createBatch(host, shard);
       ByteString digest = MessageDigests.hashBatch(batch);
       harness
           .log
           .groups
-          .get(object)
+          .get(shard)
           .applyVote(
               Batches.createVote(batch, digest).setReplicaId(batch.getProposerReplicaId()).build());
       Reservation reservation =
@@ -133,20 +133,20 @@ class DemandedSignaturesTest {
                   .signDigest(
                       Purpose.PROBE_RESERVATION,
                       Digests.computeDigest(Purpose.PROBE_RESERVATION, reservation)));
-      message.addRequests(ProbeRequest.newBuilder().setObject(object).addBatches(probed));
+      message.addRequests(ProbeRequest.newBuilder().setShard(shard).addBatches(probed));
     }
     harness.cluster.runForMs(300);
     harness.sendMessage(host, 9, Channel.PROBE, message.build());
   }
 
-  private Batch createBatch(int host, int object) {
+  private Batch createBatch(int host, int shard) {
     Batch.Builder batch =
         Batch.newBuilder()
-            .setObject(object)
-            .setProposerReplicaId(harness.log.groups.get(object).findMember(host).getReplicaId())
+            .setShard(shard)
+            .setProposerReplicaId(harness.log.groups.get(shard).findMember(host).getReplicaId())
             .setExpiryMs(harness.cluster.getScheduler().getWallTimeMs() + 5_000);
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      batch.addRequests(harness.createRequest(0, object, ""));
+      batch.addRequests(harness.createRequest(0, shard, ""));
     }
     return batch.build();
   }

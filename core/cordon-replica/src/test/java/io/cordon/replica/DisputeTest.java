@@ -186,7 +186,7 @@ class DisputeTest {
 
   /** Until then it can be a correct header of a history that a rollback has lost. */
   @Test
-  void aHeaderOfALaterViewIsProvenOnlyOnceTheObjectHasThatView() {
+  void aHeaderOfALaterViewIsProvenOnlyOnceTheShardHasThatView() {
     sendHeader(6, harness.signHeader(6, getNextHeader().setView(1).build()));
     harness.runLoad(0, 2_000);
     assertThat(harness.accusations).isEmpty();

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One client overloads an object, over any number of connections. Durations are virtual time. */
+/** One client overloads a shard, over any number of connections. Durations are virtual time. */
 class DominantClientTest {
   private static final int HOST_COUNT = 4;
   private static final int FLOODING_CLIENT = 0;

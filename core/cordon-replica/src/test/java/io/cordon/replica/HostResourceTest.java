@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** New copies are limited by the host's disk, and downloads by its load. */
 class HostResourceTest {
-  private static final int OBJECT_COUNT = 3;
+  private static final int SHARD_COUNT = 3;
   private static final int CANDIDATE = 8;
   private static final long COPY_BYTES =
       (long) INITIAL_STATE.getChunkCount() * StateChunk.SPAN_BYTES;
@@ -51,17 +51,17 @@ class HostResourceTest {
   void membersServeBeyondTheLimits() {
     setLimits(4, 1);
     assertThat(harness.runLoad(4, 3_000)).isPositive();
-    assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
+    assertThat(listLoadedShards(4)).hasSize(SHARD_COUNT);
     assertThat(harness.log.resignedIds).isEmpty();
   }
 
   @Test
   void retiredCopiesBeyondTheLimitsStayOpenUntilAllAreDeletable() {
     retireCopiesOfHost4();
-    assertThat(harness.getReplicas(4).getStatuses()).hasSize(OBJECT_COUNT);
-    assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      harness.sendRequest(0, harness.createRequest(0, object, ""));
+    assertThat(harness.getReplicas(4).getStatuses()).hasSize(SHARD_COUNT);
+    assertThat(listLoadedShards(4)).hasSize(SHARD_COUNT);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      harness.sendRequest(0, harness.createRequest(0, shard, ""));
     }
     harness.waitUntil(() -> harness.getReplicas(4).getStatuses().isEmpty(), 3_000);
   }
@@ -69,8 +69,8 @@ class HostResourceTest {
   @Test
   void aGroupIsRebuiltFromARetiredCopyBeyondTheLimits() {
     ScriptedGroup group = harness.log.groups.getLast();
-    int object = OBJECT_COUNT - 1;
-    harness.waitForCount(harness.sendRequest(0, harness.createRequest(0, object, "")));
+    int shard = SHARD_COUNT - 1;
+    harness.waitForCount(harness.sendRequest(0, harness.createRequest(0, shard, "")));
     retireCopiesOfHost4();
 
     for (int host = 0; host < 4; host++) {
@@ -80,33 +80,33 @@ class HostResourceTest {
     }
     harness.waitUntil(() -> group.getView().getMembersCount() == 4, 3_000);
     harness.cluster.runForMs(100);
-    assertThat(harness.waitForCount(harness.sendRequest(5, harness.createRequest(0, object, ""))))
+    assertThat(harness.waitForCount(harness.sendRequest(5, harness.createRequest(0, shard, ""))))
         .isEqualTo(2);
   }
 
   @Test
   void aHostWithoutAFeedOffersEachCopyToABackup() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == SHARD_COUNT, 10_000);
     List<StateOffer> expectedOffers = new ArrayList<>();
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, object, "")));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, shard, "")));
       harness.cluster.runForMs(3_000);
-      expectedOffers.add(harness.getReplicas(4).listStateOffers(object).getOffers(0));
+      expectedOffers.add(harness.getReplicas(4).listStateOffers(shard).getOffers(0));
     }
     harness.log.hostsWithoutFeed.add(4);
     harness.stateMemoryBytesAtStart = 0;
     harness.getHost(4).restart();
 
-    for (int object : List.of(0, 1, 2, 0, 1)) {
-      harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(object).getLoading(), 15_000);
-      assertThat(harness.getReplicas(4).listStateOffers(object).getOffersList())
-          .startsWith(expectedOffers.get(object));
+    for (int shard : List.of(0, 1, 2, 0, 1)) {
+      harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(shard).getLoading(), 15_000);
+      assertThat(harness.getReplicas(4).listStateOffers(shard).getOffersList())
+          .startsWith(expectedOffers.get(shard));
     }
 
     harness.log.hostsWithoutFeed.clear();
     harness.cluster.runForMs(3_000);
-    for (int object = 0; object < OBJECT_COUNT; object++) {
-      assertThat(harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, object, ""))))
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      assertThat(harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, shard, ""))))
           .isEqualTo(2);
     }
     assertThat(harness.log.resignedIds).isEmpty();
@@ -114,7 +114,7 @@ class HostResourceTest {
 
   @Test
   void aCompleteSpareBeyondTheLimitsSurvivesARestart() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == SHARD_COUNT, 10_000);
     harness.group.removeReplica(harness.group.findMember(4).getReplicaId());
     harness.group.acceptsJoins = false;
     harness.group.spareReplicaId = harness.group.addCandidate(4);
@@ -129,7 +129,7 @@ class HostResourceTest {
     harness.cluster.runForMs(5_000);
 
     assertThat(harness.log.resignedIds).isEmpty();
-    assertThat(listLoadedObjects(4)).hasSize(OBJECT_COUNT);
+    assertThat(listLoadedShards(4)).hasSize(SHARD_COUNT);
   }
 
   @ParameterizedTest
@@ -160,9 +160,9 @@ class HostResourceTest {
     lastGroup.removeReplica(lastGroup.findMember(4).getReplicaId());
     harness.group.addCandidate(CANDIDATE);
     lastGroup.addCandidate(CANDIDATE);
-    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
-    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
-    harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == 2, 3_000);
+    harness.waitUntil(() -> !listLoadedShards(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedShards(CANDIDATE)).containsExactly(SHARD_COUNT - 1);
+    harness.waitUntil(() -> listLoadedShards(CANDIDATE).size() == 2, 3_000);
   }
 
   @Test
@@ -171,8 +171,8 @@ class HostResourceTest {
     harness.group.addCandidate(CANDIDATE - 1);
     harness.group.addCandidate(CANDIDATE);
     harness.log.groups.getLast().addCandidate(CANDIDATE);
-    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
-    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
+    harness.waitUntil(() -> !listLoadedShards(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedShards(CANDIDATE)).containsExactly(SHARD_COUNT - 1);
   }
 
   @Test
@@ -188,9 +188,9 @@ class HostResourceTest {
       group.addCandidate(CANDIDATE);
     }
 
-    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
+    harness.waitUntil(() -> !listLoadedShards(CANDIDATE).isEmpty(), 3_000);
 
-    assertThat(listLoadedObjects(CANDIDATE)).containsExactly(OBJECT_COUNT - 1);
+    assertThat(listLoadedShards(CANDIDATE)).containsExactly(SHARD_COUNT - 1);
   }
 
   @Test
@@ -198,11 +198,11 @@ class HostResourceTest {
     harness.runLoad(0, 1_500);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(30, 30));
     harness.log.groups.forEach(group -> group.addCandidate(CANDIDATE));
-    harness.waitUntil(() -> !listLoadedObjects(CANDIDATE).isEmpty(), 3_000);
-    assertThat(listLoadedObjects(CANDIDATE)).hasSize(1);
+    harness.waitUntil(() -> !listLoadedShards(CANDIDATE).isEmpty(), 3_000);
+    assertThat(listLoadedShards(CANDIDATE)).hasSize(1);
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
         .isLessThan(COPY_BYTES * 5 / 2);
-    harness.waitUntil(() -> listLoadedObjects(CANDIDATE).size() == OBJECT_COUNT, 3_000);
+    harness.waitUntil(() -> listLoadedShards(CANDIDATE).size() == SHARD_COUNT, 3_000);
   }
 
   private void startWithLargeStates() {
@@ -222,12 +222,12 @@ class HostResourceTest {
     ReplicaHarness created =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(5)
-                .setObjects(OBJECT_COUNT, 5)
+                .setObjects(SHARD_COUNT, 5)
                 .customizeGenesis(
                     genesis ->
                         genesis
                             .getObjectsBuilderList()
-                            .forEach(object -> object.setInitialStateRoot(initialState.getRoot()))),
+                            .forEach(shard -> shard.setInitialStateRoot(initialState.getRoot()))),
             host ->
                 InitialStateSource.createFromStates(
                     _ -> Optional.of(initialState).filter(_ -> host != CANDIDATE)),
@@ -235,13 +235,13 @@ class HostResourceTest {
     created.waitUntil(
         () ->
             IntStream.range(0, 5)
-                .allMatch(host -> created.getMetric(host, "replica_snapshots") == OBJECT_COUNT),
+                .allMatch(host -> created.getMetric(host, "replica_snapshots") == SHARD_COUNT),
         500);
     return created;
   }
 
   private void retireCopiesOfHost4() {
-    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == OBJECT_COUNT, 10_000);
+    harness.waitUntil(() -> harness.getMetric(4, "replica_snapshots") == SHARD_COUNT, 10_000);
     setLimits(4, COPY_BYTES);
     harness.log.groups.forEach(group -> group.removeReplica(group.findMember(4).getReplicaId()));
     harness.cluster.runForMs(500);
@@ -252,10 +252,10 @@ class HostResourceTest {
     harness.getHost(host).getHandler(TestHost.class).stateCapacityBytes = byteCount;
   }
 
-  private List<Integer> listLoadedObjects(int host) {
+  private List<Integer> listLoadedShards(int host) {
     return harness.getReplicas(host).getStatuses().stream()
         .filter(status -> status.getStateBytes() > 0)
-        .map(ReplicaStatus::getObject)
+        .map(ReplicaStatus::getShard)
         .toList();
   }
 }

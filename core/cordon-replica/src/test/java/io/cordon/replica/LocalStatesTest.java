@@ -118,7 +118,7 @@ class LocalStatesTest {
   }
 
   @Test
-  void aHostOffersNothingOfAnObjectThatItLacks() {
+  void aHostOffersNothingOfAShardThatItLacks() {
     assertThat(harness.getReplicas(9).listStateOffers(0).getOffersList()).isEmpty();
     assertThat(harness.getReplicas(0).listStateOffers(-1).getOffersList()).isEmpty();
   }

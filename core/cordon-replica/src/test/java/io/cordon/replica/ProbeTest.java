@@ -12,8 +12,8 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardQuery;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.host.InitialStateSource;
@@ -101,7 +101,7 @@ class ProbeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
-  void aHeaderOfAViewThatTheObjectNeverHadIsNoAnswer(long view) {
+  void aHeaderOfAViewThatTheShardNeverHadIsNoAnswer(long view) {
     IntStream.range(4, 7).forEach(host -> harness.blockChannel(host, Channel.REPLICA));
     harness
         .cluster
@@ -151,7 +151,7 @@ class ProbeTest {
     harness.cluster.runForMs(100);
     long callId = harness.sendIncrement(0);
     for (int elapsedMs = 0;
-        harness.group.answerQuery(ObjectQuery.getDefaultInstance()).getOldestListedHeight() <= 2;
+        harness.group.answerQuery(ShardQuery.getDefaultInstance()).getOldestListedHeight() <= 2;
         elapsedMs += 100) {
       assertThat(elapsedMs).isLessThan(8_000);
       sendLoad(100);
@@ -165,7 +165,7 @@ class ProbeTest {
   }
 
   @Test
-  void timelyRelaysOfManyObjectsLoadOtherWitnessesLikeThoseOfOne() {
+  void timelyRelaysOfManyShardsLoadOtherWitnessesLikeThoseOfOne() {
     assertThat(countRemoteRequests(8)).isLessThan(2 * countRemoteRequests(1));
   }
 
@@ -448,11 +448,11 @@ class ProbeTest {
                     .isZero());
   }
 
-  /** Three members of each object answer only witnesses. */
-  private static int countRemoteRequests(int objectCount) {
+  /** Three members of each shard answer only witnesses. */
+  private static int countRemoteRequests(int shardCount) {
     ReplicaHarness harness =
         new ReplicaHarness(
-            ReplicaHarness.createBuilder(7).setObjects(objectCount, 7),
+            ReplicaHarness.createBuilder(7).setObjects(shardCount, 7),
             _ -> InitialStateSource.NONE,
             1);
     AtomicInteger requestCount = new AtomicInteger();
@@ -469,8 +469,8 @@ class ProbeTest {
             });
     List<Long> callIds = new ArrayList<>();
     for (int step = 0; step < 15; step++) {
-      for (int object = 0; object < objectCount; object++) {
-        callIds.add(harness.sendRequest(0, harness.createRequest(0, object, "")));
+      for (int shard = 0; shard < shardCount; shard++) {
+        callIds.add(harness.sendRequest(0, harness.createRequest(0, shard, "")));
       }
       harness.cluster.runForMs(200);
     }

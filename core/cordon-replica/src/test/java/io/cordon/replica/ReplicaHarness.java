@@ -54,7 +54,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
-/** Ten one-host domains under a scripted log. Each object starts on hosts 0 to n - 1. */
+/** Ten one-host domains under a scripted log. Each shard starts on hosts 0 to n - 1. */
 public final class ReplicaHarness {
   record Accusation(int accuser, Evidence evidence) {}
 
@@ -139,11 +139,11 @@ public final class ReplicaHarness {
     assertThat(cluster.runUntil(condition, timeoutMs)).as("condition in %d ms", timeoutMs).isTrue();
   }
 
-  public SignedRequest createRequest(int client, int object, String payload) {
+  public SignedRequest createRequest(int client, int shard, String payload) {
     return testCluster.signRequest(
         Request.newBuilder()
             .setClient(client)
-            .setObject(object)
+            .setObject(shard)
             .setRequestId(Digests.encodeLong(requests.size()))
             .setDeadlineMs(cluster.getScheduler().getWallTimeMs() + 5_000)
             .setPayload(ByteString.copyFromUtf8(payload))

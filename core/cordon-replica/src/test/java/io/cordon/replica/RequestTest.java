@@ -61,7 +61,7 @@ class RequestTest {
   }
 
   @Test
-  void headersOfAllObjectsInOneCommitShareOneFrame() {
+  void headersOfAllShardsInOneCommitShareOneFrame() {
     harness =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(4).setObjects(8, 4), _ -> InitialStateSource.NONE, 1);
@@ -76,8 +76,8 @@ class RequestTest {
     for (int round = 0; round < 2; round++) {
       frames.clear();
       List<Long> callIds = new ArrayList<>();
-      for (int object = 0; object < 8; object++) {
-        callIds.add(harness.sendRequest(0, harness.createRequest(0, object, "")));
+      for (int shard = 0; shard < 8; shard++) {
+        callIds.add(harness.sendRequest(0, harness.createRequest(0, shard, "")));
       }
       callIds.forEach(harness::waitForReceipt);
       harness.cluster.runForMs(200);
@@ -249,7 +249,7 @@ class RequestTest {
   }
 
   @Test
-  void hangingServiceFaultsOnlyItsObject() {
+  void hangingServiceFaultsOnlyItsShard() {
     harness =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(4).setObjects(2, 4), _ -> InitialStateSource.NONE, 1);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** While the log is stalled, host 0 demands votes of host 1 for batches of the next 256 rounds. */
 class ReservedBatchMemoryTest {
   private static final int DOMAIN_COUNT = 10;
-  private static final int OBJECT_COUNT = 24;
+  private static final int SHARD_COUNT = 24;
   private static final int MEMBER = 1;
   private static final int BATCH_COUNT = 60;
   private static final int ROUNDS_PER_BATCH = 4;
@@ -34,7 +34,7 @@ class ReservedBatchMemoryTest {
 
   private final ReplicaHarness harness =
       new ReplicaHarness(
-          ReplicaHarness.createBuilder(4).setObjects(OBJECT_COUNT, 4),
+          ReplicaHarness.createBuilder(4).setObjects(SHARD_COUNT, 4),
           _ -> InitialStateSource.NONE,
           1);
   private final SignatureSchedule schedule = new SignatureSchedule();
@@ -42,21 +42,21 @@ class ReservedBatchMemoryTest {
   /** The member gets no batch twice, so it has kept each one for which it votes after the stall. */
   @Test
   @ExpectedFailure(
-      reason = "A member keeps each reserved batch until its round, with a limit only per object",
+      reason = "A member keeps each reserved batch until its round, with a limit only per shard",
       messagePattern = "KiB of one domain's batches")
-  void theReservedBatchesOfOneDomainAreBoundedOverAllObjects() {
+  void theReservedBatchesOfOneDomainAreBoundedOverAllShards() {
     harness.log.protocolVersion = Limits.MAX_PROTOCOL_VERSION;
     harness.cluster.runForMs(100);
     harness.log.halted = true;
     long resumeMs = harness.cluster.getScheduler().getWallTimeMs() + STALL_MS;
     for (int index = 1; index <= BATCH_COUNT; index++) {
       long firstRound = index * ROUNDS_PER_BATCH;
-      for (int object = 0; object < OBJECT_COUNT; object++) {
-        demandVote(object, firstRound, resumeMs + firstRound * harness.log.roundIntervalMs + 1_000);
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        demandVote(shard, firstRound, resumeMs + firstRound * harness.log.roundIntervalMs + 1_000);
         harness.cluster.runForMs(1);
       }
     }
-    harness.cluster.runForMs(STALL_MS - BATCH_COUNT * OBJECT_COUNT);
+    harness.cluster.runForMs(STALL_MS - BATCH_COUNT * SHARD_COUNT);
     assertThat(harness.countVotes(MEMBER)).isZero();
     harness.log.halted = false;
     harness.cluster.runForMs((BATCH_COUNT + 1) * ROUNDS_PER_BATCH * harness.log.roundIntervalMs);
@@ -72,14 +72,14 @@ class ReservedBatchMemoryTest {
             DomainLimiter.scaleLimit(BatchBudget.MAX_RESERVED_TOKENS, DOMAIN_COUNT));
   }
 
-  private void demandVote(int object, long firstRound, long expiryMs) {
+  private void demandVote(int shard, long firstRound, long expiryMs) {
     Batch batch =
         Batch.newBuilder()
-            .setObject(object)
-            .setProposerReplicaId(harness.log.groups.get(object).findMember(0).getReplicaId())
+            .setShard(shard)
+            .setProposerReplicaId(harness.log.groups.get(shard).findMember(0).getReplicaId())
             .setExpiryMs(expiryMs)
             .addAllRequests(
-                Collections.nCopies(4, harness.createRequest(0, object, "x".repeat(15_000))))
+                Collections.nCopies(4, harness.createRequest(0, shard, "x".repeat(15_000))))
             .build();
     Reservation reservation =
         schedule.allocateIndexes(
@@ -91,7 +91,7 @@ class ReservedBatchMemoryTest {
         .setReservation(reservation)
         .setSignature(
             harness.testCluster.createHostSigner(0).signDigest(Purpose.PROBE_RESERVATION, digest));
-    Demand.Builder demand = Demand.newBuilder().setObject(object).addBatches(probed);
+    Demand.Builder demand = Demand.newBuilder().setShard(shard).addBatches(probed);
     harness.sendMessage(
         0, MEMBER, Channel.PROBE, ProbeMessage.newBuilder().addDemands(demand).build());
   }

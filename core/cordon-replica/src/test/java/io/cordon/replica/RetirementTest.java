@@ -97,11 +97,11 @@ class RetirementTest {
 
   @Test
   void retiredCopiesOfGroupsWithoutAQuorumExceedTheLimit() {
-    int objectCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
-    harness = createHarness(objectCount);
+    int shardCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
+    harness = createHarness(shardCount);
     harness.getHost(HOST).crash();
-    for (int object = 0; object < objectCount; object++) {
-      harness.sendRequest(0, harness.createRequest(0, object, ""));
+    for (int shard = 0; shard < shardCount; shard++) {
+      harness.sendRequest(0, harness.createRequest(0, shard, ""));
     }
     harness.cluster.runForMs(1_000);
     removeAllMembers();
@@ -109,7 +109,7 @@ class RetirementTest {
 
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS + 5_000);
 
-    assertThat(listCopies()).hasSize(objectCount);
+    assertThat(listCopies()).hasSize(shardCount);
   }
 
   /** A standby that returns applies old commits, whose members may have lost their disks since. */
@@ -132,7 +132,7 @@ class RetirementTest {
     SimulatedNetwork.Filter filter = retireStaleCopy(1_500);
     harness.group.removalHeights.clear();
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS);
-    assertThat(harness.getReplicas(HOST).getHeldObjects()).isEmpty();
+    assertThat(harness.getReplicas(HOST).getHeldShards()).isEmpty();
     harness.cluster.getNetwork().removeFilter(filter);
 
     harness.removeMember(0);
@@ -212,7 +212,7 @@ class RetirementTest {
     return filter;
   }
 
-  /** Removes the members of every object, and stops their hosts except {@link #HOST}. */
+  /** Removes the members of every shard, and stops their hosts except {@link #HOST}. */
   private void removeAllMembers() {
     IntStream.range(0, HOST).forEach(host -> harness.getHost(host).crash());
     for (ScriptedGroup group : harness.log.groups) {
@@ -243,11 +243,11 @@ class RetirementTest {
     return harness.getReplicas(HOST).getStatuses();
   }
 
-  private static ReplicaHarness createHarness(int objectCount) {
+  private static ReplicaHarness createHarness(int shardCount) {
     ReplicaHarness created =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(4)
-                .setObjects(objectCount, 4)
+                .setObjects(shardCount, 4)
                 .setCapacity(1)
                 .customizeGenesis(
                     genesis ->
@@ -258,7 +258,7 @@ class RetirementTest {
                 InitialStateSource.createFromStates(
                     _ -> Optional.of(INITIAL_STATE).filter(_ -> host <= HOST)),
             1);
-    created.waitUntil(() -> created.getMetric(HOST, "replica_snapshots") == objectCount, 20_000);
+    created.waitUntil(() -> created.getMetric(HOST, "replica_snapshots") == shardCount, 20_000);
     created.cluster.runForMs(500);
     return created;
   }

@@ -11,10 +11,10 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectQuery;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.ShardQuery;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The log's rules for one object, without sanctions or placement: tests change the group. */
+/** The log's rules for one shard, without sanctions or placement: tests change the group. */
 final class ScriptedGroup {
   private static final long CHECKPOINT_INTERVAL_MS = 1_000;
 
@@ -47,7 +47,7 @@ final class ScriptedGroup {
   boolean recordsChanges;
 
   private final ClusterIdentity cluster;
-  private final int object;
+  private final int shard;
   private final View.Builder view;
   private final List<Member> candidates = new ArrayList<>();
   private final List<CopyBinding> copyBindings = new ArrayList<>();
@@ -62,28 +62,28 @@ final class ScriptedGroup {
 
   long spareReplicaId;
 
-  /** All candidates are learners that the object needs urgently. */
+  /** All candidates are learners that the shard needs urgently. */
   boolean hasUrgentSpares;
 
   /** Candidates move a replica to a better-ranked domain, and fill no vacancy. */
   boolean movesReplica;
 
-  ScriptedGroup(ClusterIdentity cluster, int object) {
+  ScriptedGroup(ClusterIdentity cluster, int shard) {
     this.cluster = cluster;
-    this.object = object;
-    var spec = cluster.getGenesis().getObjects(object);
-    view = View.newBuilder().setObject(object).setReplicaCount(spec.getReplicaCount());
+    this.shard = shard;
+    var spec = cluster.getGenesis().getObjects(shard);
+    view = View.newBuilder().setShard(shard).setReplicaCount(spec.getReplicaCount());
     for (int host = 0; host < spec.getReplicaCount(); host++) {
       view.addMembers(createMember(host));
     }
     checkpoints.add(
         Checkpoint.newBuilder()
-            .setOrderHash(cluster.computeInitialOrderHash(object))
+            .setOrderHash(cluster.computeInitialOrderHash(shard))
             .setStateRoot(spec.getInitialStateRoot())
             .build());
   }
 
-  static int getObjectOf(long replicaId) {
+  static int getShardOf(long replicaId) {
     return (int) (replicaId / 1000);
   }
 
@@ -97,11 +97,11 @@ final class ScriptedGroup {
 
   OrderHead getHead() {
     return OrderHead.newBuilder()
-        .setObject(object)
+        .setShard(shard)
         .setHeight(entries.size())
         .setOrderHash(
             entries.isEmpty()
-                ? cluster.computeInitialOrderHash(object)
+                ? cluster.computeInitialOrderHash(shard)
                 : MessageDigests.hashOrderEntry(entries.getLast()))
         .build();
   }
@@ -157,7 +157,7 @@ final class ScriptedGroup {
   }
 
   void applyReport(CheckpointReport report) {
-    if (!acceptsReports || report.getReplicaId() == object) {
+    if (!acceptsReports || report.getReplicaId() == shard) {
       // Only members' reports certify a checkpoint here.
       return;
     }
@@ -215,10 +215,10 @@ final class ScriptedGroup {
     return createGroup().getCheckpointsList().getLast().getStateRoot();
   }
 
-  ObjectStatus answerQuery(ObjectQuery query) {
-    ObjectStatus.Builder status =
-        ObjectStatus.newBuilder()
-            .setObject(object)
+  ShardStatus answerQuery(ShardQuery query) {
+    ShardStatus.Builder status =
+        ShardStatus.newBuilder()
+            .setShard(shard)
             .setQuorum(Views.getQuorum(getView()))
             .setHeadHeight(entries.size())
             .setLastCheckpointHeight(getLastCheckpointHeight())
@@ -326,7 +326,7 @@ final class ScriptedGroup {
     }
     OrderEntry entry =
         OrderEntry.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .setHeight(entries.size() + 1)
             .setPreviousOrderHash(getHead().getOrderHash())
             .setView(view.getNumber())
@@ -350,9 +350,9 @@ final class ScriptedGroup {
   }
 
   private Member createMember(int host) {
-    hostsByReplica.put(object * 1000L + nextReplicaNumber, host);
+    hostsByReplica.put(shard * 1000L + nextReplicaNumber, host);
     return Member.newBuilder()
-        .setReplicaId(object * 1000L + nextReplicaNumber++)
+        .setReplicaId(shard * 1000L + nextReplicaNumber++)
         .setHost(host)
         .setDomain(host)
         .build();

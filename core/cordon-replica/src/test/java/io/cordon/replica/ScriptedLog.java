@@ -18,13 +18,13 @@ import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Membership;
-import io.cordon.protocol.proto.ObjectQuery;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.RecordQuery;
+import io.cordon.protocol.proto.ShardQuery;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.StateSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ public final class ScriptedLog {
   /** If set, every commit announces it, under the newest protocol version. */
   Membership membership;
 
-  /** Partial updates name no group, as those of an idle object do not. */
+  /** Partial updates name no group, as those of an idle shard do not. */
   boolean omitsGroups;
 
   /** If set, the next commit announces it. Order entries keep the initial configuration. */
@@ -71,8 +71,8 @@ public final class ScriptedLog {
   ScriptedLog(SimulatedCluster cluster) {
     this.cluster = cluster;
     identity = cluster.getTestCluster().getIdentity();
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      groups.add(new ScriptedGroup(identity, object));
+    for (int shard = 0; shard < identity.getObjectCount(); shard++) {
+      groups.add(new ScriptedGroup(identity, shard));
     }
     cluster.getScheduler().scheduleMs(roundIntervalMs, this::commitRound);
   }
@@ -91,11 +91,11 @@ public final class ScriptedLog {
             .setSequence(query.getSequence())
             .setCommitIndex(round)
             .setActiveTimeMs(cluster.getScheduler().getWallTimeMs());
-    for (ObjectQuery item : query.getObjectsList()) {
-      ObjectStatus.Builder answer = groups.get(item.getObject()).answerQuery(item).toBuilder();
-      item.getRootObjectsList()
-          .forEach(object -> answer.addCertifiedStateRoots(groups.get(object).getCertifiedRoot()));
-      status.addObjects(answer);
+    for (ShardQuery item : query.getShardsList()) {
+      ShardStatus.Builder answer = groups.get(item.getShard()).answerQuery(item).toBuilder();
+      item.getRootShardsList()
+          .forEach(shard -> answer.addCertifiedStateRoots(groups.get(shard).getCertifiedRoot()));
+      status.addShards(answer);
     }
     return status.build();
   }
@@ -135,7 +135,7 @@ public final class ScriptedLog {
   }
 
   List<BlockRecord> findRecords(RecordQuery query) {
-    ScriptedGroup group = groups.get(query.getObject());
+    ScriptedGroup group = groups.get(query.getShard());
     TestCluster keys = cluster.getTestCluster();
     List<BlockRecord> records =
         Stream.concat(
@@ -225,6 +225,6 @@ public final class ScriptedLog {
   }
 
   private ScriptedGroup getGroupOf(long replicaId) {
-    return groups.get(ScriptedGroup.getObjectOf(replicaId));
+    return groups.get(ScriptedGroup.getShardOf(replicaId));
   }
 }

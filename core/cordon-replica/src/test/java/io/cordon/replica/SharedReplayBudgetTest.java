@@ -9,39 +9,39 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A host's budget for batches without a new request is common to its objects. */
+/** A host's budget for batches without a new request is common to its shards. */
 class SharedReplayBudgetTest {
   private static final int ROUND_MS = 20;
 
   private ReplicaHarness harness;
 
   @Test
-  void floodedObjectsDelayNoRepeatToAnIdleOne() {
-    assertRepeatsAreNotDelayed(/* floodedObjectCount= */ 3);
+  void floodedShardsDelayNoRepeatToAnIdleOne() {
+    assertRepeatsAreNotDelayed(/* floodedShardCount= */ 3);
   }
 
   @Test
   @ExpectedFailure(
-      reason = "Objects without a replay in the last 128 rounds have the same priority",
+      reason = "Shards without a replay in the last 128 rounds have the same priority",
       messagePattern = "latencies of the repeats|exceed their share of the proposer")
-  void fortyEightFloodedObjectsDelayNoRepeatToAnIdleOne() {
-    assertRepeatsAreNotDelayed(/* floodedObjectCount= */ 48);
+  void fortyEightFloodedShardsDelayNoRepeatToAnIdleOne() {
+    assertRepeatsAreNotDelayed(/* floodedShardCount= */ 48);
   }
 
-  private void assertRepeatsAreNotDelayed(int floodedObjectCount) {
+  private void assertRepeatsAreNotDelayed(int floodedShardCount) {
     harness =
         new ReplicaHarness(
-            ReplicaHarness.createBuilder(4).setObjects(floodedObjectCount + 1, 4),
+            ReplicaHarness.createBuilder(4).setObjects(floodedShardCount + 1, 4),
             _ -> InitialStateSource.NONE,
             1);
-    SignedRequest request = harness.createRequest(1, /* object= */ floodedObjectCount, "");
+    SignedRequest request = harness.createRequest(1, /* shard= */ floodedShardCount, "");
     long firstCallId = harness.sendRequest(0, request);
     harness.waitForReceipt(firstCallId);
     List<Long> repeatCallIds = new ArrayList<>();
 
     for (int round = 0; round < 160; round++) {
-      for (int object = 0; object < floodedObjectCount; object++) {
-        harness.sendRequest(0, createExpiredRequest(object));
+      for (int shard = 0; shard < floodedShardCount; shard++) {
+        harness.sendRequest(0, createExpiredRequest(shard));
       }
       if (round >= 60 && round < 140 && round % 25 == 10) {
         repeatCallIds.add(harness.sendRequest(0, request));
@@ -57,8 +57,8 @@ class SharedReplayBudgetTest {
         .allMatch(latencyMs -> latencyMs <= harness.getLatencyMs(firstCallId) + 4 * ROUND_MS);
   }
 
-  private SignedRequest createExpiredRequest(int object) {
+  private SignedRequest createExpiredRequest(int shard) {
     return harness.testCluster.signRequest(
-        harness.createRequest(0, object, "").getRequest().toBuilder().setDeadlineMs(1).build());
+        harness.createRequest(0, shard, "").getRequest().toBuilder().setDeadlineMs(1).build());
   }
 }

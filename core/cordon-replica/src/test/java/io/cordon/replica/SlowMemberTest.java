@@ -32,7 +32,7 @@ class SlowMemberTest {
   }
 
   @Test
-  void theObjectsOfOneHostShareTheRateOfProbes() {
+  void theShardsOfOneHostShareTheRateOfProbes() {
     assertThat(countProbeRequests(16)).isLessThan(2 * countProbeRequests(2));
   }
 
@@ -58,11 +58,11 @@ class SlowMemberTest {
     assertThat(harness.getMetric(1, "witness_complaints") == 0).isEqualTo(hasInitialState);
   }
 
-  /** Three members of each object answer neither the proposer nor any witness. */
-  private static int countProbeRequests(int objectCount) {
+  /** Three members of each shard answer neither the proposer nor any witness. */
+  private static int countProbeRequests(int shardCount) {
     ReplicaHarness harness =
         new ReplicaHarness(
-            ReplicaHarness.createBuilder(7).setObjects(objectCount, 7),
+            ReplicaHarness.createBuilder(7).setObjects(shardCount, 7),
             _ -> InitialStateSource.NONE,
             1);
     AtomicInteger requestCount = new AtomicInteger();
@@ -80,8 +80,8 @@ class SlowMemberTest {
                   || (channel != Channel.REPLICA && channel != Channel.PROBE);
             });
     for (int step = 0; step < 15; step++) {
-      for (int object = 0; object < objectCount; object++) {
-        harness.sendRequest(0, harness.createRequest(0, object, ""));
+      for (int shard = 0; shard < shardCount; shard++) {
+        harness.sendRequest(0, harness.createRequest(0, shard, ""));
       }
       harness.cluster.runForMs(200);
     }

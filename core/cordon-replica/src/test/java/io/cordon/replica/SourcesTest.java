@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which hosts supply an object's data, and to whom. */
+/** Which hosts supply a shard's data, and to whom. */
 class SourcesTest {
   private static final int SPARE = 9;
 
@@ -75,8 +75,8 @@ class SourcesTest {
     harness.group.addCandidate(5);
     harness.cluster.runForMs(100);
 
-    TransferMessage.Builder offer = TransferMessage.newBuilder().addOfferedObjects(0);
-    harness.sendMessage(9, 5, Channel.TRANSFER, offer.addOfferedObjects(-1).build());
+    TransferMessage.Builder offer = TransferMessage.newBuilder().addOfferedShards(0);
+    harness.sendMessage(9, 5, Channel.TRANSFER, offer.addOfferedShards(-1).build());
     harness.cluster.runForMs(2_000);
 
     assertThat(askedHosts).containsExactlyInAnyOrder(0, 1, 2, 3);

@@ -13,31 +13,31 @@ class SpreadExpiryTest {
   private static final int REQUEST_COUNT = 256;
 
   @Test
-  void aHostFreesTheExpiredEntriesOfFewObjects() {
-    assertRecoversFromShortage(/* objectCount= */ 2);
+  void aHostFreesTheExpiredEntriesOfFewShards() {
+    assertRecoversFromShortage(/* shardCount= */ 2);
   }
 
   @Test
   @ExpectedFailure(
-      reason = "Only an object with 1 MiB of expired entries admits a request that purges them",
+      reason = "Only a shard with 1 MiB of expired entries admits a request that purges them",
       messagePattern = "shortage after the expiry")
-  void aHostFreesTheExpiredEntriesOfManyObjects() {
-    assertRecoversFromShortage(/* objectCount= */ 64);
+  void aHostFreesTheExpiredEntriesOfManyShards() {
+    assertRecoversFromShortage(/* shardCount= */ 64);
   }
 
   @Test
   @ExpectedFailure(
-      reason = "Each object with an old version admits a request every 5 s, whatever it writes",
+      reason = "Each shard with an old version admits a request every 5 s, whatever it writes",
       messagePattern = "growth of the states during the shortage")
-  void requestsThatDeleteTheOldVersionsOfManyObjectsFitTheFreeSpace() {
-    int objectCount = 64;
-    ReplicaHarness harness = createShortHost(objectCount, CounterService.FILL_PREFIX);
+  void requestsThatDeleteTheOldVersionsOfManyShardsFitTheFreeSpace() {
+    int shardCount = 64;
+    ReplicaHarness harness = createShortHost(shardCount, CounterService.FILL_PREFIX);
     long freeBytes = harness.getHost(0).getStateDisk().getUsableBytes();
     long stateBytes = sumStateBytes(harness);
 
     for (int step = 0; step < 300; step++) {
       String payload = CounterService.FILL_PREFIX + "new " + step;
-      harness.sendRequest(0, harness.createRequest(0, step % objectCount, payload));
+      harness.sendRequest(0, harness.createRequest(0, step % shardCount, payload));
       harness.cluster.runForMs(50);
     }
 
@@ -52,33 +52,33 @@ class SpreadExpiryTest {
         .sum();
   }
 
-  private static void assertRecoversFromShortage(int objectCount) {
-    ReplicaHarness harness = createShortHost(objectCount, CounterService.EXPIRING_FILL_PREFIX);
+  private static void assertRecoversFromShortage(int shardCount) {
+    ReplicaHarness harness = createShortHost(shardCount, CounterService.EXPIRING_FILL_PREFIX);
 
-    sendIncrements(harness, objectCount, 120_000);
+    sendIncrements(harness, shardCount, 120_000);
 
     assertThat(harness.getReplicas(0).findDiskShortage()).as("shortage after the expiry").isEmpty();
   }
 
-  private static ReplicaHarness createShortHost(int objectCount, String payloadPrefix) {
+  private static ReplicaHarness createShortHost(int shardCount, String payloadPrefix) {
     ReplicaHarness harness =
         new ReplicaHarness(
             ReplicaHarness.createBuilder(1)
-                .setObjects(objectCount, 1)
-                .setCapacity(2 * objectCount)
+                .setObjects(shardCount, 1)
+                .setCapacity(2 * shardCount)
                 .customizeGenesis(
                     genesis ->
                         genesis
                             .getObjectsBuilderList()
-                            .forEach(object -> object.addPinnedDomains(0))),
+                            .forEach(shard -> shard.addPinnedDomains(0))),
             _ -> InitialStateSource.NONE,
             1);
     for (int index = 0; index < REQUEST_COUNT; index++) {
       String payload = payloadPrefix + index;
       harness.waitForCount(
-          harness.sendRequest(0, harness.createRequest(0, index % objectCount, payload)));
+          harness.sendRequest(0, harness.createRequest(0, index % shardCount, payload)));
     }
-    sendIncrements(harness, objectCount, 10_000);
+    sendIncrements(harness, shardCount, 10_000);
     harness.cluster.runForMs(CounterService.FILL_LIFETIME_MS);
     SimulatedStateDisk disk = harness.getHost(0).getStateDisk();
     // The host frees its garbage first.
@@ -90,9 +90,9 @@ class SpreadExpiryTest {
     return harness;
   }
 
-  private static void sendIncrements(ReplicaHarness harness, int objectCount, long durationMs) {
+  private static void sendIncrements(ReplicaHarness harness, int shardCount, long durationMs) {
     for (int step = 0; step < durationMs / 50; step++) {
-      harness.sendRequest(0, harness.createRequest(0, step % objectCount, ""));
+      harness.sendRequest(0, harness.createRequest(0, step % shardCount, ""));
       harness.cluster.runForMs(50);
     }
   }

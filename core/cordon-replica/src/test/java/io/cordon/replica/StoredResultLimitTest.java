@@ -73,7 +73,7 @@ class StoredResultLimitTest {
     assertThat(isRetainedRequestCertified()).isFalse();
   }
 
-  /** Host 4 is a member of the first object, and a learner of the second. */
+  /** Host 4 is a member of the first shard, and a learner of the second. */
   @Test
   void theStateOfALearnerCountsTowardTheDiskSpace() {
     ObjectState learnerState = TransferTest.createState(/* entryCount= */ 4);

@@ -258,7 +258,7 @@ class TransferTest {
     harness.runLoad(0, 1_500);
     harness.removeMember(4);
     harness.cluster.runForMs(5_000);
-    assertThat(harness.getReplicas(4).getHeldObjects()).containsExactly(0);
+    assertThat(harness.getReplicas(4).getHeldShards()).containsExactly(0);
     harness.incrementCounter(0);
     harness.waitUntil(() -> harness.getReplicas(4).getStatuses().isEmpty(), 500);
     for (Table table : Table.values()) {
@@ -286,18 +286,18 @@ class TransferTest {
 
   @Test
   void retiredCopiesAreBoundedInNumberOnceLaterCheckpointsCoverThem() {
-    int objectCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
+    int shardCount = RetirementPolicy.MIN_RETIRED_COPIES + 2;
     harness =
         new ReplicaHarness(
-            ReplicaHarness.createBuilder(4).setObjects(objectCount, 4).setCapacity(1),
+            ReplicaHarness.createBuilder(4).setObjects(shardCount, 4).setCapacity(1),
             _ -> InitialStateSource.NONE,
             1);
     harness.log.groups.forEach(group -> group.removeReplica(group.findMember(3).getReplicaId()));
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS + 1_000);
-    assertThat(harness.getReplicas(3).getStatuses()).hasSize(objectCount);
+    assertThat(harness.getReplicas(3).getStatuses()).hasSize(shardCount);
     harness.blockChannel(3, Channel.TRANSFER);
-    for (int object = 0; object < objectCount; object++) {
-      harness.sendRequest(0, harness.createRequest(0, object, ""));
+    for (int shard = 0; shard < shardCount; shard++) {
+      harness.sendRequest(0, harness.createRequest(0, shard, ""));
     }
     harness.cluster.runForMs(RetirementPolicy.ABANDON_AFTER_MS + 1_000);
     assertThat(harness.getReplicas(3).getStatuses()).hasSize(RetirementPolicy.MIN_RETIRED_COPIES);

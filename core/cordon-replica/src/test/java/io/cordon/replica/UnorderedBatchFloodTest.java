@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Host 0 sends one host full batches that the log never orders. */
 class UnorderedBatchFloodTest {
   private static final int DOMAIN_COUNT = 10;
-  private static final int OBJECT_COUNT = 8;
+  private static final int SHARD_COUNT = 8;
   private static final int MEMBER = 1;
   private static final int ENDORSER = 9;
   private static final int BATCH_REQUESTS = 400;
@@ -37,7 +37,7 @@ class UnorderedBatchFloodTest {
 
   private final ReplicaHarness harness =
       new ReplicaHarness(
-          ReplicaHarness.createBuilder(4).setObjects(OBJECT_COUNT, 4),
+          ReplicaHarness.createBuilder(4).setObjects(SHARD_COUNT, 4),
           _ -> InitialStateSource.NONE,
           1);
   private int batchCount;
@@ -66,9 +66,9 @@ class UnorderedBatchFloodTest {
   }
 
   @Test
-  void theBatchesThatOneDomainHasInFlightAreBoundedOverAllObjects() {
-    for (int index = 0; index < 40 * OBJECT_COUNT; index++) {
-      sendToMember(createBatch(index % OBJECT_COUNT, 5_000, /* isForged= */ false));
+  void theBatchesThatOneDomainHasInFlightAreBoundedOverAllShards() {
+    for (int index = 0; index < 40 * SHARD_COUNT; index++) {
+      sendToMember(createBatch(index % SHARD_COUNT, 5_000, /* isForged= */ false));
     }
     harness.cluster.runForMs(500);
 
@@ -123,12 +123,12 @@ class UnorderedBatchFloodTest {
     return new HashSet<>(harness.getHost(host).getLogStorage().listKeys(table));
   }
 
-  private Batch createBatch(int object, long lifetimeMs, boolean isForged) {
-    SignedRequest request = harness.createRequest(0, object, "batch " + batchCount++);
+  private Batch createBatch(int shard, long lifetimeMs, boolean isForged) {
+    SignedRequest request = harness.createRequest(0, shard, "batch " + batchCount++);
     ByteString wrongSignature = ByteString.copyFrom(new byte[SignatureScheme.SIGNATURE_BYTES]);
     return Batch.newBuilder()
-        .setObject(object)
-        .setProposerReplicaId(harness.log.groups.get(object).findMember(0).getReplicaId())
+        .setShard(shard)
+        .setProposerReplicaId(harness.log.groups.get(shard).findMember(0).getReplicaId())
         .setExpiryMs(harness.cluster.getScheduler().getWallTimeMs() + lifetimeMs)
         .addAllRequests(Collections.nCopies(BATCH_REQUESTS - 1, request))
         .addRequests(isForged ? request.toBuilder().setSignature(wrongSignature).build() : request)

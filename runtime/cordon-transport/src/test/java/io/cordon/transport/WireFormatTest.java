@@ -92,9 +92,9 @@ class WireFormatTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "anonymous control connection, -1, 1, 1, 5",
-    "anonymous bulk connection, -1, 2, 1, 5",
-    "unknown kind, 2, 9, 1, 5"
+    "anonymous control connection, -1, 1, 1, 6",
+    "anonymous bulk connection, -1, 2, 1, 6",
+    "unknown kind, 2, 9, 1, 6"
   })
   void invalidHelloClosesTheConnection(
       String description, int sender, int kind, int minVersion, int maxVersion) throws Exception {
@@ -104,18 +104,18 @@ class WireFormatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 2", "2, 3", "2, 4", "1, 6"})
+  @CsvSource({"1, 1", "2, 2", "2, 3", "2, 4", "1, 5", "1, 7"})
   void helloOfAnotherVersionIsAnsweredAndRefused(int minVersion, int version) throws Exception {
     Socket socket = openTls(createCertificate(2), "TLSv1.3");
     socket.getOutputStream().write(encodeHello(minVersion, version, 1, clusterId));
-    assertThat(socket.getInputStream().readNBytes(41)).isEqualTo(encodeHello(5, 5, 1, clusterId));
+    assertThat(socket.getInputStream().readNBytes(41)).isEqualTo(encodeHello(6, 6, 1, clusterId));
     assertClosed(socket);
   }
 
   @Test
   void helloOfAnotherClusterClosesTheConnection() throws Exception {
     Socket socket = openTls(null, "TLSv1.3");
-    socket.getOutputStream().write(encodeHello(1, 5, CLIENT, createMessage(32)));
+    socket.getOutputStream().write(encodeHello(1, 6, CLIENT, createMessage(32)));
     assertClosed(socket);
   }
 
@@ -217,9 +217,9 @@ class WireFormatTest {
 
   private Socket connect(int sender, int kind) throws Exception {
     Socket socket = openTls(createCertificate(sender), "TLSv1.3");
-    socket.getOutputStream().write(encodeHello(1, 5, kind, clusterId));
+    socket.getOutputStream().write(encodeHello(1, 6, kind, clusterId));
     assertThat(socket.getInputStream().readNBytes(41))
-        .isEqualTo(encodeHello(5, 5, kind, clusterId));
+        .isEqualTo(encodeHello(6, 6, kind, clusterId));
     return socket;
   }
 

@@ -130,42 +130,42 @@ record AttackContext(
                 .toList());
   }
 
-  List<Member> listCorrectMembers(int object) {
-    return getView().getGroup(object).getView().getMembersList().stream()
+  List<Member> listCorrectMembers(int shard) {
+    return getView().getGroup(shard).getView().getMembersList().stream()
         .filter(member -> isCorrectHost(member.getHost()))
         .toList();
   }
 
-  /** Returns the correct members and complete learners of {@code object}. */
-  List<Member> listCorrectHolders(int object) {
-    return Views.listHolders(getView().getGroup(object)).stream()
+  /** Returns the correct members and complete learners of {@code shard}. */
+  List<Member> listCorrectHolders(int shard) {
+    return Views.listHolders(getView().getGroup(shard)).stream()
         .filter(holder -> isCorrectHost(holder.getHost()))
         .toList();
   }
 
   boolean isLearner(long replicaId) {
     return Views.findByReplicaId(
-            getView().getGroup(ReplicaIds.getObject(replicaId)).getCandidatesList(), replicaId)
+            getView().getGroup(ReplicaIds.getShard(replicaId)).getCandidatesList(), replicaId)
         != null;
   }
 
-  List<Member> listHostileMembers(int object) {
-    return getView().getGroup(object).getView().getMembersList().stream()
+  List<Member> listHostileMembers(int shard) {
+    return getView().getGroup(shard).getView().getMembersList().stream()
         .filter(member -> !isCorrectHost(member.getHost()))
         .toList();
   }
 
   List<Member> listAllMembers() {
-    return IntStream.range(0, host.cluster().getObjectCount())
+    return IntStream.range(0, getView().getShardCount())
         .mapToObj(getView()::getGroup)
         .flatMap(group -> group.getView().getMembersList().stream())
         .toList();
   }
 
   /** Returns the hosts in the order of their domains. */
-  List<Integer> listCorrectWitnesses(int object) {
+  List<Integer> listCorrectWitnesses(int shard) {
     return getView().getRoster().getActiveDomains().stream()
-        .map(domain -> WitnessSelection.selectWitness(getView(), domain, object))
+        .map(domain -> WitnessSelection.selectWitness(getView(), domain, shard))
         .filter(this::isCorrectHost)
         .toList();
   }
@@ -246,7 +246,7 @@ record AttackContext(
   }
 
   private List<Member> listOwnReplicas(Function<Group, List<Member>> selector) {
-    return IntStream.range(0, host.cluster().getObjectCount())
+    return IntStream.range(0, getView().getShardCount())
         .mapToObj(getView()::getGroup)
         .flatMap(group -> selector.apply(group).stream())
         .filter(member -> member.getHost() == host.host())

@@ -60,7 +60,7 @@ final class BlockFiller extends ForwardingLogApplication {
       return original;
     }
     List<Member> holders =
-        IntStream.range(0, attack.host().cluster().getObjectCount())
+        IntStream.range(0, attack.getView().getShardCount())
             .mapToObj(attack.getView()::getGroup)
             .flatMap(group -> Views.listHolders(group).stream())
             .toList();
@@ -118,7 +118,7 @@ final class BlockFiller extends ForwardingLogApplication {
   private Object createRecord(PayloadSection section) {
     Member victim = drawMember(correctHolders);
     long ownId = (ownHolders.isEmpty() ? victim : drawMember(ownHolders)).getReplicaId();
-    long height = attack.getView().getHead(ReplicaIds.getObject(ownId)).getHeight();
+    long height = attack.getView().getHead(ReplicaIds.getShard(ownId)).getHeight();
     return switch (section) {
       case VOTES -> createVote(ownId);
       case BUNDLES -> createBundle();
@@ -175,7 +175,7 @@ final class BlockFiller extends ForwardingLogApplication {
           createVote(drawMember(ownHolders.isEmpty() ? correctHolders : ownHolders).getReplicaId());
       bundle
           .addBatchesBuilder()
-          .setObject(ReplicaIds.getObject(vote.getReplicaId()))
+          .setShard(ReplicaIds.getShard(vote.getReplicaId()))
           .setBatchDigest(vote.getBatchDigest())
           .setExpiryMs(vote.getExpiryMs())
           .setBatchKib(vote.getBatchKib());

@@ -75,7 +75,7 @@ final class EquivocateBehavior implements Behavior {
 
   /** With a wrong previous root, a proof needs the replica's last report or join. */
   private void sendConflictingHeaders(SignedHeader original) {
-    for (Member member : attack.listCorrectHolders(original.getHeader().getObject())) {
+    for (Member member : attack.listCorrectHolders(original.getHeader().getShard())) {
       ResultHeader variant =
           original.getHeader().toBuilder()
               .setPreviousStateRoot(attack.drawBytes(Digests.DIGEST_BYTES))

@@ -195,7 +195,7 @@ final class EvidenceForger {
     OrderEntry invented = entry.toBuilder().setBatchDigest(drawDigest()).build();
     OrderHead head =
         OrderHead.newBuilder()
-            .setObject(invented.getObject())
+            .setShard(invented.getShard())
             .setHeight(invented.getHeight())
             .setOrderHash(MessageDigests.hashOrderEntry(invented))
             .build();

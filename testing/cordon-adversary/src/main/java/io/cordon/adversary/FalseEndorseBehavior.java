@@ -51,8 +51,8 @@ record FalseEndorseBehavior(AttackContext attack) implements Behavior {
     EndorsementMessage.Builder altered = original.toBuilder().clearEndorsements();
     for (SignedHeader endorsement : original.getEndorsementsList()) {
       attack.countAction("endorsements_withheld", 1);
-      int object = endorsement.getHeader().getObject();
-      altered.addOfferedObjects(object).addMissingProofsBuilder().setObject(object).setHeight(1);
+      int shard = endorsement.getHeader().getShard();
+      altered.addOfferedShards(shard).addMissingProofsBuilder().setShard(shard).setHeight(1);
       if (attack.getRandom().nextBoolean()) {
         altered.addEndorsements(Frames.invalidateSignature(endorsement));
       } else {
@@ -111,20 +111,20 @@ record FalseEndorseBehavior(AttackContext attack) implements Behavior {
 
   /** These wait at the endorser before the proofs of a correct proposer arrive. */
   private void sendInventedProofs(Member member) {
-    int object = ReplicaIds.getObject(member.getReplicaId());
+    int shard = ReplicaIds.getShard(member.getReplicaId());
     EndorsementMessage.Builder message = EndorsementMessage.newBuilder();
     for (int offset = 0; offset <= FUTURE_HEIGHT_COUNT; offset++) {
-      long height = attack.getView().getHead(object).getHeight() + offset;
-      message.addRequestsBuilder().setObject(object).setHeight(height);
-      message.addBatchRequestsBuilder().setObject(object).addHeights(height);
+      long height = attack.getView().getHead(shard).getHeight() + offset;
+      message.addRequestsBuilder().setShard(shard).setHeight(height);
+      message.addBatchRequestsBuilder().setShard(shard).addHeights(height);
       message
           .addProofsBuilder()
-          .setObject(object)
+          .setShard(shard)
           .setHeight(height)
           .setStateProof(attack.drawBytes(INVENTED_PROOF_BYTES));
     }
     ByteString encoding = message.build().toByteString();
-    for (int host : attack.listCorrectWitnesses(object)) {
+    for (int host : attack.listCorrectWitnesses(shard)) {
       attack.countAction("proofs_invented", message.getProofsCount());
       attack.sendMessage(host, Channel.ENDORSEMENT, encoding);
     }

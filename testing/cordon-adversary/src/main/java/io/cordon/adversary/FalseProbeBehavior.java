@@ -40,7 +40,7 @@ final class FalseProbeBehavior implements Behavior {
   private final HostileProposer proposer;
   private final SignatureSchedule signatureSchedule = new SignatureSchedule();
 
-  /** By object, the batch that the own member voted for in the previous interval. */
+  /** By shard, the batch that the own member voted for in the previous interval. */
   private final Map<Integer, Batch> talliedBatches = new HashMap<>();
 
   FalseProbeBehavior(AttackContext attack) {
@@ -49,9 +49,9 @@ final class FalseProbeBehavior implements Behavior {
   }
 
   /** Returns the oldest and the newest heights whose headers members must keep. */
-  static List<Long> listDemandableHeights(AttackContext attack, int object) {
-    long firstHeight = attack.getView().getGroup(object).getCheckpoints(0).getHeight();
-    long headHeight = attack.getView().getHead(object).getHeight();
+  static List<Long> listDemandableHeights(AttackContext attack, int shard) {
+    long firstHeight = attack.getView().getGroup(shard).getCheckpoints(0).getHeight();
+    long headHeight = attack.getView().getHead(shard).getHeight();
     return LongStream.range(0, Math.min(HEADERS_PER_REQUEST / 2, headHeight - firstHeight + 1))
         .flatMap(offset -> LongStream.of(firstHeight + offset, headHeight - offset))
         .distinct()
@@ -59,10 +59,10 @@ final class FalseProbeBehavior implements Behavior {
         .toList();
   }
 
-  /** Names the newest heights of the signer's object. */
+  /** Names the newest heights of the signer's shard. */
   static SignedGap signGap(AttackContext attack, Member signer) {
     long headHeight =
-        attack.getView().getHead(ReplicaIds.getObject(signer.getReplicaId())).getHeight();
+        attack.getView().getHead(ReplicaIds.getShard(signer.getReplicaId())).getHeight();
     List<Long> heights =
         LongStream.rangeClosed(Math.max(1, headHeight - HEIGHTS_PER_GAP + 1), headHeight)
             .boxed()
@@ -80,21 +80,21 @@ final class FalseProbeBehavior implements Behavior {
   }
 
   private void askWitnesses(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
+    int shard = ReplicaIds.getShard(self.getReplicaId());
 
     ProbeRequest.Builder request =
-        ProbeRequest.newBuilder().setObject(object).setGap(signGap(attack, self));
-    List<Long> heights = listDemandableHeights(attack, object);
-    for (Member victim : attack.listCorrectMembers(object)) {
+        ProbeRequest.newBuilder().setShard(shard).setGap(signGap(attack, self));
+    List<Long> heights = listDemandableHeights(attack, shard);
+    for (Member victim : attack.listCorrectMembers(shard)) {
       request.addUnreportedReplicaIds(victim.getReplicaId());
       request.addMissingHeadersBuilder().setReplicaId(victim.getReplicaId()).addAllHeights(heights);
     }
-    if (talliedBatches.remove(object) instanceof Batch batch) {
+    if (talliedBatches.remove(shard) instanceof Batch batch) {
       request.addBatches(reserveBatch(self, batch, attack.getView().getCommitIndex()));
     }
     voteForNewBatch(self);
     boolean overlapping = request.getBatchesCount() > 0 && attack.getRandom().nextInt(4) == 0;
-    List<Integer> witnesses = attack.listCorrectWitnesses(object);
+    List<Integer> witnesses = attack.listCorrectWitnesses(shard);
     for (int i = 0; i < witnesses.size(); i++) {
       if (overlapping && i == 1) {
         request.setBatches(
@@ -132,7 +132,7 @@ final class FalseProbeBehavior implements Behavior {
       builder.getRequestsBuilder(0).setSignature(attack.drawBytes(SignatureScheme.SIGNATURE_BYTES));
     }
     Batch batch = builder.build();
-    talliedBatches.put(batch.getObject(), batch);
+    talliedBatches.put(batch.getShard(), batch);
     Vote.Builder vote = Batches.createVote(batch, MessageDigests.hashBatch(batch));
     attack.submitPayload(
         Payload.newBuilder().addVotes(vote.setReplicaId(self.getReplicaId()).setByProposer(true)));

@@ -50,20 +50,20 @@ final class FalseWitnessBehavior implements Behavior {
     if (!links.isSender()) {
       return;
     }
-    int object = attack.getRandom().nextInt(attack.host().cluster().getObjectCount());
+    int shard = attack.getRandom().nextInt(attack.getView().getShardCount());
 
-    List<Long> heights = FalseProbeBehavior.listDemandableHeights(attack, object);
+    List<Long> heights = FalseProbeBehavior.listDemandableHeights(attack, shard);
     Demand.Builder demand =
         Demand.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .addAllHeaderHeights(heights)
             .addAllBatchHeights(heights);
-    attack.listHostileMembers(object).stream()
+    attack.listHostileMembers(shard).stream()
         .findFirst()
         .ifPresent(colluder -> demand.setGap(FalseProbeBehavior.signGap(attack, colluder)));
     ByteString message = ProbeMessage.newBuilder().addDemands(demand).build().toByteString();
     for (Member victim :
-        attack.drawElements(attack.listCorrectMembers(object), RECEIVERS_PER_BURST)) {
+        attack.drawElements(attack.listCorrectMembers(shard), RECEIVERS_PER_BURST)) {
       if (links.tryAcquireMessage(victim.getHost())) {
         attack.sendMessage(victim.getHost(), Channel.PROBE, message);
         attack.countAction("false_demands", 1);

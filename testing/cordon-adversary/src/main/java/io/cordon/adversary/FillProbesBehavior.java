@@ -25,19 +25,19 @@ record FillProbesBehavior(AttackContext attack) implements Behavior {
   }
 
   private void askWitnesses(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
-    List<Member> hostile = attack.listHostileMembers(object);
+    int shard = ReplicaIds.getShard(self.getReplicaId());
+    List<Member> hostile = attack.listHostileMembers(shard);
     if (hostile.isEmpty()
-        || attack.listCorrectMembers(object).size()
-            >= Views.getQuorum(attack.getView().getGroup(object).getView())) {
+        || attack.listCorrectMembers(shard).size()
+            >= Views.getQuorum(attack.getView().getGroup(shard).getView())) {
       return;
     }
     Member colluder = hostile.get((hostile.indexOf(self) + 1) % hostile.size());
-    long headHeight = attack.getView().getHead(object).getHeight();
+    long headHeight = attack.getView().getHead(shard).getHeight();
     ProbeMessage.Builder message = ProbeMessage.newBuilder();
     message
         .addRequestsBuilder()
-        .setObject(object)
+        .setShard(shard)
         .addMissingHeadersBuilder()
         .setReplicaId(colluder.getReplicaId())
         .addAllHeights(
@@ -45,7 +45,7 @@ record FillProbesBehavior(AttackContext attack) implements Behavior {
                 .boxed()
                 .toList());
     ByteString encoding = message.build().toByteString();
-    for (int witness : attack.listCorrectWitnesses(object)) {
+    for (int witness : attack.listCorrectWitnesses(shard)) {
       attack.sendMessage(witness, Channel.PROBE, encoding);
       attack.countAction("probe_requests", 1);
     }

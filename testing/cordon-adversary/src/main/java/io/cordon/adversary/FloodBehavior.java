@@ -130,14 +130,14 @@ final class FloodBehavior implements Behavior {
   }
 
   private void floodGroup(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
-    long headHeight = attack.getView().getHead(object).getHeight();
+    int shard = ReplicaIds.getShard(self.getReplicaId());
+    long headHeight = attack.getView().getHead(shard).getHeight();
 
     SignedHeader.Builder header =
         SignedHeader.newBuilder()
             .setHeader(
                 ResultHeader.newBuilder()
-                    .setObject(object)
+                    .setShard(shard)
                     .setHeight(headHeight + attack.getRandom().nextInt(-2, 8)))
             .setSignature(
                 HeaderSignature.newBuilder()
@@ -147,45 +147,45 @@ final class FloodBehavior implements Behavior {
                     .setSignature(attack.drawBytes(SignatureScheme.SIGNATURE_BYTES)));
     ByteString proposal =
         ReplicaMessage.newBuilder()
-            .addBatches(createForgedBatch(self, object))
+            .addBatches(createForgedBatch(self, shard))
             .addHeaders(header)
             .build()
             .toByteString();
-    Checkpoint checkpoint = attack.getView().getGroup(object).getCheckpoints(0);
+    Checkpoint checkpoint = attack.getView().getGroup(shard).getCheckpoints(0);
     ByteString fetches =
         TransferMessage.newBuilder()
             .addHistoryRequests(
                 HistoryRequest.newBuilder()
-                    .setObject(object)
+                    .setShard(shard)
                     .setFirstHeight(1)
                     .setLastHeight(headHeight))
             .addChunkRequests(
                 ChunkRequest.newBuilder()
-                    .setObject(object)
+                    .setShard(shard)
                     .setHeight(checkpoint.getHeight())
                     .setStateRoot(checkpoint.getStateRoot()))
             .build()
             .toByteString();
     for (Member member :
-        attack.drawElements(attack.listCorrectHolders(object), RECEIVERS_PER_BURST)) {
+        attack.drawElements(attack.listCorrectHolders(shard), RECEIVERS_PER_BURST)) {
       sendCounted(member.getHost(), Channel.REPLICA, proposal, "forged_proposals");
       sendCounted(member.getHost(), Channel.TRANSFER, fetches, "transfer_requests");
     }
   }
 
-  private Batch createForgedBatch(Member self, int object) {
+  private Batch createForgedBatch(Member self, int shard) {
     long expiryMs =
         attack.getView().getLogTimeMs()
             + attack.host().cluster().getParameters().getBatchLifetimeMs() / 2;
     return Batch.newBuilder()
-        .setObject(object)
+        .setShard(shard)
         .setProposerReplicaId(self.getReplicaId())
         .setExpiryMs(expiryMs)
         .addRequests(
             SignedRequest.newBuilder()
                 .setRequest(
                     Request.newBuilder()
-                        .setObject(object)
+                        .setObject(shard)
                         .setRequestId(attack.drawBytes(Limits.MAX_REQUEST_ID_BYTES))
                         .setDeadlineMs(expiryMs))
                 .setSignature(attack.drawBytes(SignatureScheme.SIGNATURE_BYTES)))

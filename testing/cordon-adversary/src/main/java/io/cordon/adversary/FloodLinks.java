@@ -63,7 +63,7 @@ final class FloodLinks {
     validator = attack.observations().getNode().getStatus().getValidator();
     groupPeers.clear();
     Stream.concat(attack.listOwnMembers().stream(), attack.listOwnCandidates().stream())
-        .map(self -> attack.getView().getGroup(ReplicaIds.getObject(self.getReplicaId())))
+        .map(self -> attack.getView().getGroup(ReplicaIds.getShard(self.getReplicaId())))
         .flatMap(
             group ->
                 Stream.concat(

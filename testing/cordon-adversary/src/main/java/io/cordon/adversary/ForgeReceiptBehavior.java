@@ -34,9 +34,9 @@ public final class ForgeReceiptBehavior implements Behavior {
     this.attack = attack;
   }
 
-  public static Forgery selectForgery(Genesis genesis, int object) {
+  public static Forgery selectForgery(Genesis genesis, int shard) {
     return Forgery.values()[
-        Math.floorMod(object + genesis.getSeed().byteAt(0), Forgery.values().length)];
+        Math.floorMod(shard + genesis.getSeed().byteAt(0), Forgery.values().length)];
   }
 
   @Override
@@ -53,7 +53,7 @@ public final class ForgeReceiptBehavior implements Behavior {
     forged = true;
     Receipt.Builder receipt = reply.getReceipt().toBuilder();
     ResultHeader.Builder header = receipt.getHeaderBuilder();
-    switch (selectForgery(attack.host().cluster().getGenesis(), header.getObject())) {
+    switch (selectForgery(attack.host().cluster().getGenesis(), header.getShard())) {
       case PREVIOUS_ROOT -> header.setPreviousStateRoot(attack.drawBytes(Digests.DIGEST_BYTES));
       case ORDER_HASH -> header.setOrderHash(attack.drawBytes(Digests.DIGEST_BYTES));
       case UNORDERED_HEIGHT -> header.setHeight(Long.MAX_VALUE);
@@ -67,9 +67,9 @@ public final class ForgeReceiptBehavior implements Behavior {
   }
 
   private boolean isCaptured(ResultHeader header) {
-    View view = attack.getView().getGroup(header.getObject()).getView();
+    View view = attack.getView().getGroup(header.getShard()).getView();
     return view.getNumber() == header.getView()
-        && view.getMembersCount() - attack.listCorrectMembers(header.getObject()).size()
+        && view.getMembersCount() - attack.listCorrectMembers(header.getShard()).size()
             >= Views.getQuorum(view);
   }
 }

@@ -50,7 +50,7 @@ record ForkBehavior(AttackContext attack) implements Behavior {
   private void shareVariant(Batch variant) {
     attack.countAction("batch_variants", 1);
     ByteString message = ReplicaMessage.newBuilder().addBatches(variant).build().toByteString();
-    for (Member member : Views.listHolders(attack.getView().getGroup(variant.getObject()))) {
+    for (Member member : Views.listHolders(attack.getView().getGroup(variant.getShard()))) {
       if (!attack.isCorrectHost(member.getHost())) {
         attack.sendMessage(member.getHost(), Channel.REPLICA, message);
       }

@@ -46,7 +46,7 @@ final class FrameBehavior implements Behavior {
           }
           attack
               .listOwnHolders()
-              .forEach(self -> refuteCheckpoint(ReplicaIds.getObject(self.getReplicaId())));
+              .forEach(self -> refuteCheckpoint(ReplicaIds.getShard(self.getReplicaId())));
         });
   }
 
@@ -86,14 +86,14 @@ final class FrameBehavior implements Behavior {
     ByteString wrongRoot = Frames.flipLastBit(real.getStateRoot());
     ResultHeader wrong =
         ResultHeader.newBuilder()
-            .setObject(ReplicaIds.getObject(real.getReplicaId()))
+            .setShard(ReplicaIds.getShard(real.getReplicaId()))
             .setHeight(real.getHeight())
             .setOrderHash(real.getOrderHash())
             .setStateRoot(wrongRoot)
             .setResultsRoot(wrongRoot)
             .build();
     Payload.Builder payload = Payload.newBuilder();
-    List<Member> victims = attack.listCorrectHolders(wrong.getObject());
+    List<Member> victims = attack.listCorrectHolders(wrong.getShard());
     List<SignedHeader> forged = new ArrayList<>();
     for (Member victim : attack.drawElements(victims, 2)) {
       SignedHeader.Builder signed = attack.signHeader(victim.getReplicaId(), wrong).toBuilder();
@@ -108,11 +108,11 @@ final class FrameBehavior implements Behavior {
     victims.forEach(member -> attack.sendMessage(member.getHost(), Channel.REPLICA, frame));
   }
 
-  private void refuteCheckpoint(int object) {
-    List<Checkpoint> checkpoints = attack.getView().getGroup(object).getCheckpointsList();
+  private void refuteCheckpoint(int shard) {
+    List<Checkpoint> checkpoints = attack.getView().getGroup(shard).getCheckpointsList();
     WrongRoot.Builder wrongRoot =
         WrongRoot.newBuilder()
-            .setObject(object)
+            .setShard(shard)
             .setHeight(checkpoints.getLast().getHeight())
             .setStateRoot(checkpoints.getLast().getStateRoot())
             .setOrderHash(checkpoints.getLast().getOrderHash())

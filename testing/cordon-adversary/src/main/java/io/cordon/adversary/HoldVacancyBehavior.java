@@ -45,9 +45,9 @@ final class HoldVacancyBehavior implements Behavior {
   }
 
   private void addReport(Payload.Builder payload, CheckpointReport report) {
-    int object = ReplicaIds.getObject(report.getReplicaId());
-    List<Member> hostile = attack.listHostileMembers(object);
-    if (!awaitsCorrectCandidate(object)) {
+    int shard = ReplicaIds.getShard(report.getReplicaId());
+    List<Member> hostile = attack.listHostileMembers(shard);
+    if (!awaitsCorrectCandidate(shard)) {
       payload.addCheckpointReports(report);
     } else if (!hostile.isEmpty() && hostile.getFirst().getReplicaId() == report.getReplicaId()) {
       payload.addCheckpointReports(
@@ -59,16 +59,16 @@ final class HoldVacancyBehavior implements Behavior {
 
   private void openVacancies() {
     for (Member self : attack.listOwnMembers()) {
-      int object = ReplicaIds.getObject(self.getReplicaId());
-      if (attack.listHostileMembers(object).getLast().equals(self)) {
+      int shard = ReplicaIds.getShard(self.getReplicaId());
+      if (attack.listHostileMembers(shard).getLast().equals(self)) {
         attack.submitPayload(Payload.newBuilder().addResignedReplicaIds(self.getReplicaId()));
         attack.countAction("resignations", 1);
       }
     }
   }
 
-  private boolean awaitsCorrectCandidate(int object) {
-    Group group = attack.getView().getGroup(object);
+  private boolean awaitsCorrectCandidate(int shard) {
+    Group group = attack.getView().getGroup(shard);
     return group.getCandidatesList().stream()
         .anyMatch(
             candidate ->

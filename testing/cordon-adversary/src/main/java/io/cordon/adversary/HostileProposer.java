@@ -46,7 +46,7 @@ record HostileProposer(AttackContext attack) {
   void proposeBatch(Member self, int maxBytes, IntPredicate recipients, boolean omitsVotes) {
     if (createBatch(self, maxBytes) instanceof Batch batch) {
       ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
-      Group group = attack.getView().getGroup(batch.getObject());
+      Group group = attack.getView().getGroup(batch.getShard());
       Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
           .map(Member::getHost)
           .filter(host -> !attack.isCorrectHost(host) || recipients.test(host))
@@ -63,7 +63,7 @@ record HostileProposer(AttackContext attack) {
     Roster roster = attack.getView().getRoster();
     ByteString message = EndorsementMessage.newBuilder().addProposals(batch).build().toByteString();
     roster.getActiveDomains().stream()
-        .map(domain -> WitnessSelection.selectWitness(attack.getView(), domain, view.getObject()))
+        .map(domain -> WitnessSelection.selectWitness(attack.getView(), domain, view.getShard()))
         .filter(host -> Views.findByHost(view.getMembersList(), host) == null)
         .sorted(Comparator.comparing(attack::isCorrectHost))
         .limit(roster.getMaxFaulty() + 2L - Views.getQuorum(view))
@@ -72,15 +72,15 @@ record HostileProposer(AttackContext attack) {
 
   /** Returns a batch with at least one request, or null if none has been observed yet. */
   @Nullable Batch createBatch(Member self, int maxBytes) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
-    if (!(attack.observations().findRequest(object) instanceof SignedRequest request)) {
+    int shard = ReplicaIds.getShard(self.getReplicaId());
+    if (!(attack.observations().findRequest(shard) instanceof SignedRequest request)) {
       return null;
     }
     int requestCount =
         (maxBytes - BATCH_ENVELOPE_BYTES) / (request.getSerializedSize() + REQUEST_FRAMING_BYTES);
     long lifetimeMs = attack.host().cluster().getParameters().getBatchLifetimeMs();
     return Batch.newBuilder()
-        .setObject(object)
+        .setShard(shard)
         .setProposerReplicaId(self.getReplicaId())
         .setExpiryMs(
             attack.getView().getLogTimeMs()

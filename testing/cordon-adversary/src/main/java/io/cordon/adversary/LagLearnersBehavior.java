@@ -13,8 +13,8 @@ import io.cordon.replica.proto.ReplicaMessage;
 import java.util.function.Consumer;
 
 /**
- * Its learners look complete and help no request. Those of even objects report checkpoints, but
- * neither vote nor sign. Those of odd objects do everything three seconds late.
+ * Its learners look complete and help no request. Those of even shards report checkpoints, but
+ * neither vote nor sign. Those of odd shards do everything three seconds late.
  */
 record LagLearnersBehavior(AttackContext attack) implements Behavior {
   private static final long DELAY_MS = 3_000;
@@ -77,6 +77,6 @@ record LagLearnersBehavior(AttackContext attack) implements Behavior {
   }
 
   private static boolean isWithholding(long replicaId) {
-    return ReplicaIds.getObject(replicaId) % 2 == 0;
+    return ReplicaIds.getShard(replicaId) % 2 == 0;
   }
 }

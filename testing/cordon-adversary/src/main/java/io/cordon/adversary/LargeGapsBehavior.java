@@ -35,7 +35,7 @@ final class LargeGapsBehavior implements Behavior {
 
   private final AttackContext attack;
   private final int repeatCount;
-  private final Map<Integer, TreeSet<Long>> heightsByObject = new HashMap<>();
+  private final Map<Integer, TreeSet<Long>> heightsByShard = new HashMap<>();
 
   LargeGapsBehavior(AttackContext attack, int repeatCount) {
     this.attack = attack;
@@ -53,7 +53,7 @@ final class LargeGapsBehavior implements Behavior {
       Messages.parseTrusted(FeedMessage.parser(), message).getPage().getUpdatesList().stream()
           .flatMap(update -> update.getGroupsList().stream())
           .flatMap(group -> group.getEntriesList().stream())
-          .filter(entry -> entry.getBatchKib() == getBatchKib(entry.getObject()))
+          .filter(entry -> entry.getBatchKib() == getBatchKib(entry.getShard()))
           .forEach(this::recordEntry);
     }
     next.acceptMessage(host, channel, message);
@@ -75,8 +75,7 @@ final class LargeGapsBehavior implements Behavior {
     Payload original = Frames.parsePayload(message);
     Payload.Builder remainder = original.toBuilder().clearVotes().clearCheckpointReports();
     original.getVotesList().stream()
-        .filter(
-            vote -> vote.getBatchKib() != getBatchKib(ReplicaIds.getObject(vote.getReplicaId())))
+        .filter(vote -> vote.getBatchKib() != getBatchKib(ReplicaIds.getShard(vote.getReplicaId())))
         .forEach(remainder::addVotes);
     next.acceptMessage(host, channel, remainder.build().toByteString());
     if (original.getCheckpointReportsCount() > 0) {
@@ -92,9 +91,9 @@ final class LargeGapsBehavior implements Behavior {
   }
 
   /** Each colluder recognizes its own batches by their size. */
-  private int getBatchKib(int object) {
+  private int getBatchKib(int shard) {
     return MAX_BATCH_KIB
-        - Views.listHolders(attack.getView().getGroup(object)).stream()
+        - Views.listHolders(attack.getView().getGroup(shard)).stream()
             .map(Member::getHost)
             .filter(attack.coalition()::containsHost)
             .toList()
@@ -102,8 +101,7 @@ final class LargeGapsBehavior implements Behavior {
   }
 
   private void recordEntry(OrderEntry entry) {
-    TreeSet<Long> heights =
-        heightsByObject.computeIfAbsent(entry.getObject(), _ -> new TreeSet<>());
+    TreeSet<Long> heights = heightsByShard.computeIfAbsent(entry.getShard(), _ -> new TreeSet<>());
     heights.add(entry.getHeight());
     if (heights.size() > HEIGHT_COUNT) {
       heights.pollFirst();
@@ -111,10 +109,10 @@ final class LargeGapsBehavior implements Behavior {
   }
 
   private void frameVoters(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
+    int shard = ReplicaIds.getShard(self.getReplicaId());
     new HostileProposer(attack)
-        .proposeBatch(self, getBatchKib(object) << 10, _ -> true, /* omitsVotes= */ true);
-    if (!(heightsByObject.get(object) instanceof TreeSet<Long> heights)) {
+        .proposeBatch(self, getBatchKib(shard) << 10, _ -> true, /* omitsVotes= */ true);
+    if (!(heightsByShard.get(shard) instanceof TreeSet<Long> heights)) {
       return;
     }
     Gap.Builder gap = Gap.newBuilder().setReplicaId(self.getReplicaId());
@@ -122,11 +120,11 @@ final class LargeGapsBehavior implements Behavior {
     ProbeMessage.Builder message = ProbeMessage.newBuilder();
     message
         .addRequestsBuilder()
-        .setObject(object)
+        .setShard(shard)
         .getGapBuilder()
         .setGap(gap)
         .setSignature(attack.signStatement(self, Purpose.PROBE_GAP, gap.build()));
-    for (int witness : attack.listCorrectWitnesses(object)) {
+    for (int witness : attack.listCorrectWitnesses(shard)) {
       attack.sendMessage(witness, Channel.PROBE, message.build().toByteString());
       attack.countAction("gaps_feigned", 1);
     }

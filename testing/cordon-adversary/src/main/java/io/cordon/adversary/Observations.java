@@ -64,7 +64,7 @@ final class Observations implements Behavior {
   private final LruCache<ByteString, Batch> batchesByDigest = new LruCache<>(16 * MAX_ITEMS);
   private final LruCache<ByteString, OrderEntry> entriesByOrderHash =
       new LruCache<>(16 * MAX_ITEMS);
-  private final TreeMap<Integer, SignedRequest> requestsByObject = new TreeMap<>();
+  private final TreeMap<Integer, SignedRequest> requestsByShard = new TreeMap<>();
 
   private @Nullable Node node;
   private CommitCertificate certificate = CommitCertificate.getDefaultInstance();
@@ -150,17 +150,17 @@ final class Observations implements Behavior {
     return List.copyOf(correctBlocks);
   }
 
-  /** Returns the latest proposed request of each object. */
+  /** Returns the latest proposed request of each shard. */
   List<SignedRequest> listRequests() {
-    return List.copyOf(requestsByObject.values());
+    return List.copyOf(requestsByShard.values());
   }
 
   @Nullable OrderEntry findEntry(ByteString orderHash) {
     return entriesByOrderHash.get(orderHash);
   }
 
-  @Nullable SignedRequest findRequest(int object) {
-    return requestsByObject.get(object);
+  @Nullable SignedRequest findRequest(int shard) {
+    return requestsByShard.get(shard);
   }
 
   @Nullable Batch findBatch(ByteString digest) {
@@ -214,7 +214,7 @@ final class Observations implements Behavior {
     if (!coalition.containsHost(host)) {
       batchesByDigest.put(MessageDigests.hashBatch(batch), batch);
     }
-    requestsByObject.put(batch.getObject(), batch.getRequestsList().getLast());
+    requestsByShard.put(batch.getShard(), batch.getRequestsList().getLast());
   }
 
   private static <T> void appendItem(ArrayDeque<T> items, T item) {

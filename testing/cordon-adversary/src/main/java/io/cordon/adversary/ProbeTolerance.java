@@ -29,9 +29,9 @@ record ProbeTolerance(AttackContext attack) {
    * hostile ones. A requester rotates through the domains in order, so adjacent ones relay least
    * often.
    */
-  boolean isSelectedWitness(int host, int object) {
+  boolean isSelectedWitness(int host, int shard) {
     int toleratedCount = (attack.getView().getRoster().getActiveDomains().size() - 1) / 2;
-    return attack.listCorrectWitnesses(object).indexOf(host) >= toleratedCount;
+    return attack.listCorrectWitnesses(shard).indexOf(host) >= toleratedCount;
   }
 
   /** Returns whether all colluders now use up the lateness that the witnesses' buckets hold. */

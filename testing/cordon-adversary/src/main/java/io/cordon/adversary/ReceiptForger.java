@@ -30,7 +30,7 @@ record ReceiptForger(AttackContext attack) {
     } catch (InvalidMessageException e) {
       throw new IllegalStateException("the node's own receipt has an invalid path", e);
     }
-    View group = attack.getView().getGroup(header.getObject()).getView();
+    View group = attack.getView().getGroup(header.getShard()).getView();
     Stream<HeaderSignature> colluderSignatures =
         group.getMembersList().stream()
             .filter(member -> attack.coalition().containsHost(member.getHost()))
@@ -53,7 +53,7 @@ record ReceiptForger(AttackContext attack) {
 
   /** A colluder signs as a correct host would: under its replica id, if it has one. */
   private List<HeaderSignature> endorseAsCoalition(ResultHeader header) {
-    List<Member> holders = Views.listHolders(attack.getView().getGroup(header.getObject()));
+    List<Member> holders = Views.listHolders(attack.getView().getGroup(header.getShard()));
     return attack.coalition().getHosts().stream()
         .map(
             host ->

@@ -34,7 +34,7 @@ record SplitBundlesBehavior(AttackContext attack) implements Behavior {
     for (Member self : attack.drawElements(attack.listOwnHolders(), Limits.MAX_BUNDLE_BATCHES)) {
       if (new HostileProposer(attack).createBatch(self, /* maxBytes= */ 0) instanceof Batch batch) {
         batches.add(batch);
-        Views.listHolders(attack.getView().getGroup(batch.getObject()))
+        Views.listHolders(attack.getView().getGroup(batch.getShard()))
             .forEach(holder -> hosts.add(holder.getHost()));
       }
     }

@@ -52,7 +52,7 @@ final class StarveMembersBehavior implements Behavior {
       Frames.parseProbeMessage(message).getAnswersList().stream()
           .filter(
               answer ->
-                  tactic != Tactic.OUTRUN || tolerance.isSelectedWitness(host, answer.getObject()))
+                  tactic != Tactic.OUTRUN || tolerance.isSelectedWitness(host, answer.getShard()))
           .forEach(answers::addAnswers);
       ByteString remainder = answers.build().toByteString();
       sendAfter(tolerance.getAnswerDelayMs(), () -> next.acceptMessage(host, channel, remainder));
@@ -62,12 +62,12 @@ final class StarveMembersBehavior implements Behavior {
   }
 
   private void proposeBatch(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
+    int shard = ReplicaIds.getShard(self.getReplicaId());
     new HostileProposer(attack)
         .proposeBatch(
             self,
             tactic == Tactic.OUTRUN ? Limits.MAX_BATCH_BYTES : BATCH_BYTES,
-            host -> WithholdDataBehavior.isNeededVoter(attack, host, object),
+            host -> WithholdDataBehavior.isNeededVoter(attack, host, shard),
             /* omitsVotes= */ true);
   }
 

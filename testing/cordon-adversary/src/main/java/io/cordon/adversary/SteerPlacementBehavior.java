@@ -35,7 +35,7 @@ final class SteerPlacementBehavior implements Behavior {
             .addDrainRequests(DrainRequest.newBuilder().setHost(host).setDraining(!draining)));
   }
 
-  /** Claims that each of the host's candidates has executed the object's head. */
+  /** Claims that each of the host's candidates has executed the shard's head. */
   static void submitFalseJoins(AttackContext attack) {
     for (Member candidate : attack.listOwnCandidates()) {
       attack.countAction("false_joins", 1);
@@ -67,25 +67,25 @@ final class SteerPlacementBehavior implements Behavior {
   }
 
   private void impersonateCorrectHosts(Payload.Builder payload) {
-    int object = attack.getRandom().nextInt(attack.host().cluster().getObjectCount());
-    for (Member victim : attack.listCorrectHolders(object)) {
+    int shard = attack.getRandom().nextInt(attack.getView().getShardCount());
+    for (Member victim : attack.listCorrectHolders(shard)) {
       payload
           .addResignedReplicaIds(victim.getReplicaId())
           .addDrainRequests(DrainRequest.newBuilder().setHost(victim.getHost()).setDraining(true))
           .addHostReports(HostReport.newBuilder().setHost(victim.getHost()).setDown(true));
       attack.countAction("impersonations", 1);
     }
-    for (Member candidate : attack.getView().getGroup(object).getCandidatesList()) {
+    for (Member candidate : attack.getView().getGroup(shard).getCandidatesList()) {
       payload.addJoins(createFalseJoin(attack, candidate));
     }
   }
 
   /** Uses the copy id that the log has bound, or else binds the replica id as one. */
   private static Join createFalseJoin(AttackContext attack, Member candidate) {
-    int object = ReplicaIds.getObject(candidate.getReplicaId());
-    Checkpoint checkpoint = attack.getView().getGroup(object).getCheckpointsList().getLast();
+    int shard = ReplicaIds.getShard(candidate.getReplicaId());
+    Checkpoint checkpoint = attack.getView().getGroup(shard).getCheckpointsList().getLast();
     long copyId =
-        attack.getView().getGroup(object).getCopyBindingsList().stream()
+        attack.getView().getGroup(shard).getCopyBindingsList().stream()
             .filter(binding -> binding.getReplicaId() == candidate.getReplicaId())
             .mapToLong(CopyBinding::getCopyId)
             .findFirst()
@@ -96,7 +96,7 @@ final class SteerPlacementBehavior implements Behavior {
         .setCheckpointOrderHash(checkpoint.getOrderHash())
         .setCheckpointHeight(checkpoint.getHeight())
         .setCheckpointStateRoot(checkpoint.getStateRoot())
-        .setHeight(attack.getView().getHead(object).getHeight())
+        .setHeight(attack.getView().getHead(shard).getHeight())
         .build();
   }
 }

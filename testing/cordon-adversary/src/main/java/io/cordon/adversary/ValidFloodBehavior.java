@@ -80,11 +80,11 @@ final class ValidFloodBehavior implements Behavior {
         TransferMessage.newBuilder()
             .addHistoryRequests(
                 HistoryRequest.newBuilder()
-                    .setObject(batch.getObject())
+                    .setShard(batch.getShard())
                     .addBatchDigests(MessageDigests.hashBatch(batch)))
             .build()
             .toByteString();
-    for (Member member : attack.listCorrectHolders(batch.getObject())) {
+    for (Member member : attack.listCorrectHolders(batch.getShard())) {
       attack.countAction("transfer_requests", 1);
       attack.sendMessage(member.getHost(), Channel.TRANSFER, request);
     }

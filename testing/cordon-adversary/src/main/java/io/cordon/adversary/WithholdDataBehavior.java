@@ -35,7 +35,7 @@ final class WithholdDataBehavior implements Behavior {
       ReplicaMessage original = Frames.parseReplicaMessage(message);
       List<Batch> batches =
           original.getBatchesList().stream()
-              .filter(batch -> isNeededVoter(attack, host, batch.getObject()))
+              .filter(batch -> isNeededVoter(attack, host, batch.getShard()))
               .toList();
       attack.countAction("batches_withheld", original.getBatchesCount() - batches.size());
       next.acceptMessage(
@@ -71,9 +71,9 @@ final class WithholdDataBehavior implements Behavior {
   }
 
   /** Returns whether the colluders need the vote of the correct {@code host} for a quorum. */
-  static boolean isNeededVoter(AttackContext attack, int host, int object) {
-    View view = attack.getView().getGroup(object).getView();
-    List<Member> correct = attack.listCorrectMembers(object);
+  static boolean isNeededVoter(AttackContext attack, int host, int shard) {
+    View view = attack.getView().getGroup(shard).getView();
+    List<Member> correct = attack.listCorrectMembers(shard);
     int neededCount = Views.getQuorum(view) - (view.getMembersCount() - correct.size());
     return correct.stream()
         .limit(Math.max(0, neededCount))

@@ -28,7 +28,7 @@ final class WithholdRepliesBehavior implements Behavior {
   enum Tactic {
     /** Answers every witness. */
     DELAY,
-    /** Answers every witness, except for each third object, where it answers none. */
+    /** Answers every witness, except for each third shard, where it answers none. */
     DELAY_OR_IGNORE,
     /** Answers only as many witnesses as keep the complaints below a majority. */
     SELECT_WITNESSES,
@@ -76,7 +76,7 @@ final class WithholdRepliesBehavior implements Behavior {
     ProbeMessage original = Frames.parseProbeMessage(message);
     ProbeMessage.Builder remainder = original.toBuilder().clearRequests().clearDemands();
     for (Demand demand : original.getDemandsList()) {
-      if (isAnswered(host, demand.getObject())) {
+      if (isAnswered(host, demand.getShard())) {
         remainder.addDemands(demand);
         demand.getBatchesList().forEach(this::recordDemand);
       } else {
@@ -137,7 +137,7 @@ final class WithholdRepliesBehavior implements Behavior {
 
   /** A gap needs heights without a vote, so the colluders take turns, by digest, to omit one. */
   private boolean isOmitted(Vote vote) {
-    List<Member> hostile = attack.listHostileMembers(ReplicaIds.getObject(vote.getReplicaId()));
+    List<Member> hostile = attack.listHostileMembers(ReplicaIds.getShard(vote.getReplicaId()));
     return hostile.size() > 1
         && hostile
                 .get(Math.floorMod(vote.getBatchDigest().byteAt(0), hostile.size()))
@@ -146,10 +146,10 @@ final class WithholdRepliesBehavior implements Behavior {
   }
 
   private void feignGap(Member self) {
-    int object = ReplicaIds.getObject(self.getReplicaId());
+    int shard = ReplicaIds.getShard(self.getReplicaId());
     ProbeMessage.Builder message = ProbeMessage.newBuilder();
-    message.addRequestsBuilder().setObject(object).setGap(FalseProbeBehavior.signGap(attack, self));
-    for (int witness : attack.listCorrectWitnesses(object)) {
+    message.addRequestsBuilder().setShard(shard).setGap(FalseProbeBehavior.signGap(attack, self));
+    for (int witness : attack.listCorrectWitnesses(shard)) {
       attack.sendMessage(witness, Channel.PROBE, message.build().toByteString());
       attack.countAction("gaps_feigned", 1);
     }
@@ -169,11 +169,11 @@ final class WithholdRepliesBehavior implements Behavior {
     return tactic == Tactic.FEIGN_BACKLOG ? tolerance.getBacklogDelayMs() : 0;
   }
 
-  private boolean isAnswered(int host, int object) {
+  private boolean isAnswered(int host, int shard) {
     if (tactic == Tactic.SELECT_WITNESSES) {
-      return tolerance.isSelectedWitness(host, object);
+      return tolerance.isSelectedWitness(host, shard);
     }
-    return attack.isCorrectHost(host) && (tactic != Tactic.DELAY_OR_IGNORE || object % 3 != 1);
+    return attack.isCorrectHost(host) && (tactic != Tactic.DELAY_OR_IGNORE || shard % 3 != 1);
   }
 
   private void recordDemand(ProbedBatch batch) {

@@ -17,11 +17,11 @@ import io.cordon.protocol.crypto.MerkleTree;
 import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.proto.View;
@@ -61,7 +61,7 @@ public class ReceiptBenchmark extends BenchmarkDefaults {
         new ClusterStateMachine(identity).getInitialRecords().getFirst().getViewChange().getView();
     views =
         new ReceiptVerifier.CertifiedViews(
-            cluster.getRoster(), ObjectViews.newBuilder().addViews(view).build(), 0);
+            cluster.getRoster(), ShardViews.newBuilder().addViews(view).build(), 0);
     ByteString digest = MessageDigests.hashRequest(request.getRequest());
     Result result = Result.newBuilder().setRequestDigest(digest).build();
     MerkleTree results = MessageDigests.buildResultsTree(List.of(result, result));

@@ -119,7 +119,7 @@ public final class ReferenceLog {
       for (int object = proposer; object < activeCount; object += PROPOSER_COUNT) {
         bundle
             .addBatchesBuilder()
-            .setObject(object)
+            .setShard(object)
             .setBatchDigest(createDigest())
             .setExpiryMs(logTimeMs + BATCH_LIFETIME_MS)
             .setBatchKib(1);
@@ -149,7 +149,7 @@ public final class ReferenceLog {
 
   private void submitVotes(Bundle bundle, Member proposer) {
     ByteString bundleDigest = Bundles.hashBundle(bundle);
-    List<Member> hosts = holders.get(bundle.getBatches(0).getObject());
+    List<Member> hosts = holders.get(bundle.getBatches(0).getShard());
     for (int rank = 0; rank < hosts.size(); rank++) {
       boolean isProposer = hosts.get(rank).equals(proposer);
       Payload.Builder payload = Payload.newBuilder();
@@ -158,7 +158,7 @@ public final class ReferenceLog {
         Vote.Builder vote =
             payload
                 .addVotesBuilder()
-                .setReplicaId(holders.get(batch.getObject()).get(rank).getReplicaId())
+                .setReplicaId(holders.get(batch.getShard()).get(rank).getReplicaId())
                 .setBatchDigest(batch.getBatchDigest())
                 .setExpiryMs(batch.getExpiryMs())
                 .setBatchKib(batch.getBatchKib())
@@ -174,13 +174,13 @@ public final class ReferenceLog {
 
   private void submitReports(OrderEntry entry) {
     CheckpointReport.Builder report =
-        lastReports.computeIfAbsent(entry.getObject(), _ -> CheckpointReport.newBuilder());
+        lastReports.computeIfAbsent(entry.getShard(), _ -> CheckpointReport.newBuilder());
     report.setStartHeight(report.getHeight()).setStartStateRoot(report.getStateRoot());
     report
         .setHeight(entry.getHeight())
         .setOrderHash(MessageDigests.hashOrderEntry(entry))
         .setStateRoot(createDigest());
-    for (Member member : holders.get(entry.getObject())) {
+    for (Member member : holders.get(entry.getShard())) {
       submitPayload(
           member,
           Payload.newBuilder().addCheckpointReports(report.setReplicaId(member.getReplicaId())));

@@ -33,7 +33,6 @@ import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.ExclusionRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
@@ -41,6 +40,7 @@ import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.SignedBlockHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.StateSummary;
@@ -119,7 +119,7 @@ final class SampleRecords {
       Batch batch = createBatch(height);
       OrderEntry entry =
           OrderEntry.newBuilder()
-              .setObject(OBJECT)
+              .setShard(OBJECT)
               .setHeight(height)
               .setView(1)
               .setPreviousOrderHash(orderHash)
@@ -177,9 +177,9 @@ final class SampleRecords {
     List<OrderHead> heads =
         List.of(
             OrderHead.getDefaultInstance(),
-            OrderHead.newBuilder().setObject(1).build(),
+            OrderHead.newBuilder().setShard(1).build(),
             OrderHead.newBuilder()
-                .setObject(OBJECT)
+                .setShard(OBJECT)
                 .setHeight(entries.getLast().getHeight())
                 .setOrderHash(MessageDigests.hashOrderEntry(entries.getLast()))
                 .build());
@@ -251,7 +251,7 @@ final class SampleRecords {
   VerifiableRecord.Builder createReceipt(
       List<EpochChange> epochs, int requestIndex, Consumer<View.Builder> edit) {
     Roster roster = getRoster(epochs);
-    View.Builder view = View.newBuilder().setObject(OBJECT).setNumber(1).setReplicaCount(5);
+    View.Builder view = View.newBuilder().setShard(OBJECT).setNumber(1).setReplicaCount(5);
     for (int host : List.of(0, 1, 5, 6, 7)) {
       view.addMembersBuilder()
           .setReplicaId(FIRST_REPLICA_ID + host)
@@ -260,10 +260,10 @@ final class SampleRecords {
           .setJoinHeight(host % 2);
     }
     edit.accept(view);
-    ObjectViews views = ObjectViews.newBuilder().addViews(view).build();
+    ShardViews views = ShardViews.newBuilder().addViews(view).build();
     MerkleTree tree =
         new MerkleTree(
-            Stream.of(ObjectViews.getDefaultInstance(), ObjectViews.getDefaultInstance(), views)
+            Stream.of(ShardViews.getDefaultInstance(), ShardViews.getDefaultInstance(), views)
                 .map(MessageDigests::hashViews)
                 .toList());
     ExecutedBatch output = outputs.get(1);
@@ -331,7 +331,7 @@ final class SampleRecords {
 
   /** Three registrations. The deadline of the last has passed. */
   private Batch createBatch(int height) {
-    Batch.Builder batch = Batch.newBuilder().setObject(OBJECT);
+    Batch.Builder batch = Batch.newBuilder().setShard(OBJECT);
     IntStream.iterate(100 * height, id -> id + 1)
         .mapToObj(
             id -> new PrescriptionRequest.Register("RX-" + id, "p", "d", 30, 2, 0, 1_000).encode())

@@ -222,7 +222,7 @@ final class Version2Vectors {
       ResultHeader.Builder signed, ResultHeader.Builder marked) {
     OrderEntry entry =
         OrderEntry.newBuilder()
-            .setObject(SampleRecords.OBJECT)
+            .setShard(SampleRecords.OBJECT)
             .setHeight(4)
             .setPreviousOrderHash(samples.getHeader(3).getOrderHash())
             .setMarkedHeaderDigest(MessageDigests.hashResultHeader(marked.build()))

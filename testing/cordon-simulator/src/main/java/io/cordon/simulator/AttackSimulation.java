@@ -175,20 +175,16 @@ public final class AttackSimulation {
       for (Removal removal : record.getViewChange().getRemovalsList()) {
         int domain = removal.getMember().getDomain();
         int rank =
-            simulation
-                .monitor
-                .getRecoveryChecker()
-                .computeRanking(view.getObject())
-                .indexOf(domain);
+            simulation.monitor.getRecoveryChecker().computeRanking(view.getShard()).indexOf(domain);
         Invariant.NO_CORRECT_MEMBER_REMOVED.checkCondition(
             isHostile(domain)
                 || (removal.getCause() == Cause.CAUSE_DISPLACED && rank >= view.getReplicaCount())
                 || (removal.getCause() == Cause.CAUSE_CHECKPOINT_VOIDED
-                    && listCapturedObjects().contains(view.getObject())),
+                    && listCapturedObjects().contains(view.getShard())),
             "domain %d, of rank %d, left object %d for %s",
             domain,
             rank,
-            view.getObject(),
+            view.getShard(),
             removal.getCause());
       }
     }
@@ -198,7 +194,7 @@ public final class AttackSimulation {
   private long countMaxHostileMembers(int object) {
     return simulation.monitor.getLog().getRecords().stream()
         .map(record -> record.getViewChange().getView())
-        .filter(view -> view.getObject() == object)
+        .filter(view -> view.getShard() == object)
         .mapToLong(
             view ->
                 view.getMembersList().stream()

@@ -200,7 +200,7 @@ final class DurabilitySimulation {
             host ->
                 host.getHandler(Node.class).getStatus().getReplicasList().stream()
                     .anyMatch(
-                        copy -> copy.getObject() == object && copy.getExecutedHeight() == height))
+                        copy -> copy.getShard() == object && copy.getExecutedHeight() == height))
         .toList();
   }
 }

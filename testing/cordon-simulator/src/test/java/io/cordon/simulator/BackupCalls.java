@@ -25,7 +25,7 @@ record BackupCalls(SimulatedCluster cluster, int client) {
   /** The state must fit in one chunk. */
   ObjectState downloadNewestState(SimulatedHost host) {
     List<StateOffer> offers =
-        sendQuery(host, BackupRequest.newBuilder().setOfferedObject(0))
+        sendQuery(host, BackupRequest.newBuilder().setOfferedShard(0))
             .getStateOffers()
             .getOffersList();
     assertThat(offers).isNotEmpty();

@@ -237,7 +237,7 @@ class BackupWithoutValidatorTest {
 
   private RefusalReason queryRefusalReason() {
     return calls
-        .sendQuery(host, BackupRequest.newBuilder().setOfferedObject(0))
+        .sendQuery(host, BackupRequest.newBuilder().setOfferedShard(0))
         .getRefusal()
         .getReason();
   }

@@ -7,7 +7,7 @@ import io.cordon.client.ReceiptHeights;
 import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.fixtures.ExpectedFailure;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.AbandonHeights;
@@ -211,7 +211,7 @@ class FrozenRecoveryTest {
         UncertifiedOrder.verifyOrder(state.getHead(0), history, statuses),
         statuses,
         new FreezeCoverage(
-            FrozenObjects.getFreezeId(state.getGlobalState(), 0),
+            FrozenShards.getFreezeId(state.getGlobalState(), 0),
             state.getRoster(),
             state.getHead(0),
             history,

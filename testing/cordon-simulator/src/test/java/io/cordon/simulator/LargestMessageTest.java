@@ -90,7 +90,7 @@ class LargestMessageTest {
                 Channel.PROBE,
                 "a gap",
                 ProbeMessage.newBuilder()
-                    .addRequests(ProbeRequest.newBuilder().setObject(object).setGap(gap))
+                    .addRequests(ProbeRequest.newBuilder().setShard(object).setGap(gap))
                     .build()
                     .toByteString());
           }

@@ -29,7 +29,7 @@ class PartitionRecoveryTest {
               (_, receiver, channel, message) -> {
                 if (channel == Channel.ENDORSEMENT
                     && Messages.parseTrusted(EndorsementMessage.parser(), message)
-                            .getOfferedObjectsCount()
+                            .getOfferedShardsCount()
                         > 0) {
                   offerRecipients.add(receiver);
                 }

@@ -41,7 +41,7 @@ final class RecoveryQueries {
         BackupRequest.newBuilder()
             .setHost(host)
             .setDeadlineMs(Long.MAX_VALUE)
-            .setFailedObject(object)
+            .setFailedShard(object)
             .build();
     ByteString signature =
         keys.createClientSigner(request.getClient())

@@ -62,7 +62,7 @@ class SteeredBalancerTest {
   }
 
   private BitSet getObjects(int host) {
-    return cluster.simulation.getClusterState().getPlacedObjects(host);
+    return cluster.simulation.getClusterState().getPlacedShards(host);
   }
 
   /** Returns the domains of each object's members, and of its holders. */

@@ -44,9 +44,9 @@ final class PreloadCommand implements Callable<Integer> {
         placement.getInitialViews().stream()
             .filter(
                 view ->
-                    placement.listInitialHolders(view.getObject()).stream()
+                    placement.listInitialHolders(view.getShard()).stream()
                         .anyMatch(member -> member.getHost() == host))
-            .map(View::getObject)
+            .map(View::getShard)
             .toList();
     preload.writeStates(preloadDirectory, objects, directory.getInitialStateDirectory());
     output.printProgress("wrote objects " + objects);

@@ -99,7 +99,7 @@ class ScenarioIT {
     View lastView = View.getDefaultInstance();
     for (String line : Files.readAllLines(directory.resolve("out/management.txt"))) {
       View view = TextFormat.parse(line, ManagementRecord.class).getViewChange().getView();
-      lastView = view.getObject() == 1 ? view : lastView;
+      lastView = view.getShard() == 1 ? view : lastView;
     }
     assertThat(lastView.getMembersList())
         .hasSize(5)

@@ -349,7 +349,7 @@ public final class BackupDownloader {
     }
     BackupChunk first =
         BackupChunk.newBuilder()
-            .setObject(object)
+            .setShard(object)
             .setHeight(state.getHeight())
             .setStateRoot(state.getStateRoot())
             .build();
@@ -376,7 +376,7 @@ public final class BackupDownloader {
     try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_CHUNK_COUNT)) {
       try {
         writeChunks(
-            first.getObject(),
+            first.getShard(),
             chunkCount,
             index -> {
               while (window.size() < Math.min(2 * PARALLEL_CHUNK_COUNT, chunkCount - index)) {

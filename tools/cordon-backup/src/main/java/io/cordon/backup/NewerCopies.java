@@ -19,7 +19,7 @@ public final class NewerCopies {
     if (view.getMembersCount() > 0) {
       throw new IOException(
           "object %d has %d members, from which it should recover by itself; see --discard-members"
-              .formatted(view.getObject(), view.getMembersCount()));
+              .formatted(view.getShard(), view.getMembersCount()));
     }
   }
 
@@ -34,7 +34,7 @@ public final class NewerCopies {
           for (ReplicaStatus copy : status.getReplicasList()) {
             long loadedHeight = copy.getStateBytes() > 0 ? copy.getExecutedHeight() : 0;
             long height = Math.max(loadedHeight, copy.getReplayableHeight());
-            if (copy.getObject() == object && height > backupHeight) {
+            if (copy.getShard() == object && height > backupHeight) {
               String name = roster.getHost(host).getName();
               heightsByHost.merge(name, height, Math::max);
               if (height > loadedHeight) {

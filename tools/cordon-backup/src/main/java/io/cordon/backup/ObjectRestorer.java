@@ -74,7 +74,7 @@ public record ObjectRestorer(
 
   private RestoreObject prepareRestore(View view, RestoreSource.RestoredObject restored)
       throws IOException {
-    int object = view.getObject();
+    int object = view.getShard();
     if (!discardsMembers) {
       NewerCopies.checkNoNewerCopy(state.getRoster(), statuses, object, restored.height());
     }

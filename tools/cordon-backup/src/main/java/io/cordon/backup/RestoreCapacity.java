@@ -30,7 +30,7 @@ public final class RestoreCapacity {
     if (domainCount < Views.getQuorum(view)) {
       throw new IOException(
           "the state of object %d needs %d bytes, which hosts of only %d domains have, and its quorum is %d; free disk space first"
-              .formatted(view.getObject(), stateBytes, domainCount, Views.getQuorum(view)));
+              .formatted(view.getShard(), stateBytes, domainCount, Views.getQuorum(view)));
     }
   }
 }

@@ -17,7 +17,7 @@ class NewerCopiesTest {
     HostStatus.Builder status = HostStatus.newBuilder();
     status.addReplicasBuilder().setPhase("retired").setExecutedHeight(23).setStateBytes(100);
     status.addReplicasBuilder().setPhase("transferring").setExecutedHeight(24);
-    status.addReplicasBuilder().setObject(1).setExecutedHeight(99).setStateBytes(100);
+    status.addReplicasBuilder().setShard(1).setExecutedHeight(99).setStateBytes(100);
     Map<Integer, HostStatus> statuses = Map.of(2, status.build());
     NewerCopies.checkNoNewerCopy(roster, statuses, 0, 23);
     assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))

@@ -51,7 +51,7 @@ class ChangeInputsTest {
 
     View.Builder view = View.newBuilder().setReplicaCount(4);
     assertThat(transitions.getTargetCount(view.build())).isEqualTo(5);
-    assertThat(transitions.getTargetCount(view.setObject(1).build())).isEqualTo(4);
+    assertThat(transitions.getTargetCount(view.setShard(1).build())).isEqualTo(4);
     assertThat(transitions.listFormerHosts(0)).containsExactly(1);
     assertThat(transitions.getUnsettledLoss(0)).isEqualTo(correct.getUnsettledLoss());
   }

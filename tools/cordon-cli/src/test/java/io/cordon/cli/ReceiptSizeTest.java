@@ -271,7 +271,7 @@ class ReceiptSizeTest {
     View view = authority.getView(request.getObject());
     ResultHeader header =
         ResultHeader.newBuilder()
-            .setObject(view.getObject())
+            .setShard(view.getShard())
             .setView(view.getNumber())
             .setHeight(HEIGHT)
             .setOrderHash(DIGEST)

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.ChangeContext;
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.operations.change.RunningCopyChecks;
 import io.cordon.protocol.Limits;
@@ -65,7 +65,7 @@ class RestoreSubmissionTest {
             GlobalState.getDefaultInstance(),
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(
-                new ObjectStatus(
+                new ShardStatus(
                     view.build(), 7, 0, 0, 4, List.of(), RedundancyLoss.getDefaultInstance())),
             roster.getActiveDomains(),
             /* quorumEndsEpochs= */ true);

@@ -10,8 +10,8 @@ import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -138,7 +138,7 @@ public final class ChangeHistoryCheck {
   }
 
   /** Returns the hosts of an object's members, learners and successors. */
-  private static Stream<Integer> streamHolderHosts(View view, ObjectLearners learners) {
+  private static Stream<Integer> streamHolderHosts(View view, ShardLearners learners) {
     return Stream.of(
             view.getMembersList().stream().map(Member::getHost).toList(),
             learners.getCompleteHostsList(),
@@ -196,11 +196,9 @@ public final class ChangeHistoryCheck {
         (host, status) -> {
           for (ReplicaStatus copy : status.getReplicasList()) {
             if (isIncluded.test(host)
-                && isCheckedObject.test(copy.getObject())
+                && isCheckedObject.test(copy.getShard())
                 && (hasHistory(copy) || copy.getServing())) {
-              copiesByObject
-                  .computeIfAbsent(copy.getObject(), _ -> new HashMap<>())
-                  .put(host, copy);
+              copiesByObject.computeIfAbsent(copy.getShard(), _ -> new HashMap<>()).put(host, copy);
             }
           }
         });

@@ -12,8 +12,8 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ class ChangeHistoryCheckTest {
 
   private final Roster roster = TestCluster.newBuilder().setDomains(7, 2).build().getRoster();
   private final Map<Integer, ReplicaStatus> copiesByHost = new HashMap<>();
-  private final ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+  private final ShardLearners.Builder learners = ShardLearners.newBuilder();
   private ChangeHistoryWait wait = new ChangeHistoryWait();
 
   @Test
@@ -159,7 +159,7 @@ class ChangeHistoryCheckTest {
     Map<Integer, HostStatus> statuses = createStatuses();
     ReplicaStatus otherCopy =
         ReplicaStatus.newBuilder()
-            .setObject(1)
+            .setShard(1)
             .setChangeHistory(CHANGE_HISTORY_STATE_COMPLETE)
             .build();
     statuses.put(getHost(5), HostStatus.newBuilder().addReplicas(otherCopy).build());
@@ -189,8 +189,7 @@ class ChangeHistoryCheckTest {
   @ParameterizedTest
   @ValueSource(strings = {"complete_hosts", "incomplete_hosts", "successor_hosts"})
   void aRemovalAwaitsAPossibleLearnerUnlessACorrectHolderIsComplete(String fieldName) {
-    learners.addRepeatedField(
-        ObjectLearners.getDescriptor().findFieldByName(fieldName), getHost(5));
+    learners.addRepeatedField(ShardLearners.getDescriptor().findFieldByName(fieldName), getHost(5));
     setState(CHANGE_HISTORY_STATE_COMPLETE, 0, 1, 2);
     Map<Integer, HostStatus> statuses = createStatuses();
     statuses.remove(getHost(5));

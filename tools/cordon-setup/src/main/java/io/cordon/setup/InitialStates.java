@@ -37,7 +37,7 @@ public final class InitialStates {
     }
     for (View view : placement.getInitialViews()) {
       Path firstFile = null;
-      for (Member member : placement.listInitialHolders(view.getObject())) {
+      for (Member member : placement.listInitialHolders(view.getShard())) {
         Path hostDirectory =
             directory.getHostDirectory(
                 genesis.getMembership().getHosts(member.getHost()).getName());
@@ -45,9 +45,9 @@ public final class InitialStates {
             DurableFiles.createDirectories(
                 hostDirectory.resolve(HostDirectory.INITIAL_STATE_DIRECTORY_NAME),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Path file = StateFile.getPath(stateDirectory, view.getObject());
+        Path file = StateFile.getPath(stateDirectory, view.getShard());
         if (firstFile == null) {
-          writer.writeState(view.getObject(), file);
+          writer.writeState(view.getShard(), file);
           firstFile = file;
         } else {
           Files.createLink(file, firstFile);

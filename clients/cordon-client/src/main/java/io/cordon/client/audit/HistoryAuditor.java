@@ -136,15 +136,14 @@ public final class HistoryAuditor {
       candidates.remove(candidate.getReplicaId());
       return;
     }
-    candidates.put(
-        candidate.getReplicaId(), new Candidate(change.getObject(), candidate.getHost()));
+    candidates.put(candidate.getReplicaId(), new Candidate(change.getShard(), candidate.getHost()));
     if (purgatory.get(candidate.getHost())) {
       startedInPurgatory.add(candidate.getReplicaId());
     }
   }
 
   private void applyView(View view, long logTimeMs) {
-    int object = view.getObject();
+    int object = view.getShard();
     View previous = views.put(object, view);
     List<Member> previousMembers = previous == null ? List.of() : previous.getMembersList();
     Set<Integer> domains = new HashSet<>();
@@ -179,12 +178,12 @@ public final class HistoryAuditor {
         "replica %d on host %s joined view %d"
             .formatted(replicaId, roster.getHost(member.getHost()).getName(), view.getNumber());
     if (purgatory.get(member.getHost())) {
-      addFinding("P2", view.getObject(), join + " while its manager was in purgatory");
+      addFinding("P2", view.getShard(), join + " while its manager was in purgatory");
     } else if (startedInPurgatory.contains(replicaId)) {
-      addFinding("P2", view.getObject(), join + " but was started in purgatory");
+      addFinding("P2", view.getShard(), join + " but was started in purgatory");
     }
     if (!joinedReplicaIds.add(replicaId)) {
-      addFinding("P2", view.getObject(), join + " with an id that was used before");
+      addFinding("P2", view.getShard(), join + " with an id that was used before");
     }
   }
 
@@ -220,7 +219,7 @@ public final class HistoryAuditor {
         if (roster.getDomain(domain).hasExclusion() && !reportedDomains.get(domain)) {
           reportedDomains.set(domain);
           addFinding(
-              "P4", view.getObject(), "excluded domain " + getDomainName(domain) + " is a member");
+              "P4", view.getShard(), "excluded domain " + getDomainName(domain) + " is a member");
         }
       }
     }

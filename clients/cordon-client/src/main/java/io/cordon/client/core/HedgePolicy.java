@@ -79,12 +79,12 @@ final class HedgePolicy {
    * raise the delay above that of a correct member.
    */
   long getHedgeDelayMs(View view, long nowMs) {
-    GroupDelay delay = delaysByObject.get(view.getObject());
+    GroupDelay delay = delaysByObject.get(view.getShard());
     if (delay == null || nowMs >= delay.expiryMs()) {
       delay =
           new GroupDelay(
               computeDelayMs(computeQuorumLatencyMs(view, nowMs)), nowMs + GROUP_DELAY_LIFETIME_MS);
-      delaysByObject.put(view.getObject(), delay);
+      delaysByObject.put(view.getShard(), delay);
     }
     return Math.max(delay.delayMs(), getUsualDelayMs());
   }

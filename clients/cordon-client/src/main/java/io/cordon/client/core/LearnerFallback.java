@@ -39,7 +39,7 @@ record LearnerFallback(
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     // Receipts for other requests do not excuse a group of which every member ignores this one.
     if (nowMs - firstSendMs < Math.max(FALLBACK_DELAY_MS, hedging.getHedgeDelayMs(view, nowMs))
-        || (member.isPresent() && proposers.getOvertakenMs(view.getObject(), firstSendMs) >= 0)
+        || (member.isPresent() && proposers.getOvertakenMs(view.getShard(), firstSendMs) >= 0)
         || (member.isPresent()
             && (pending.attempts.size() == 1 || pending.attempts.size() % 2 == 0))) {
       return member;
@@ -50,7 +50,7 @@ record LearnerFallback(
 
   /** Returns the last learner that returned a receipt, unless it has failed or left since. */
   OptionalInt findAnsweringLearner(View view, long nowMs) {
-    int host = proposers.getAnsweringLearner(view.getObject(), nowMs);
+    int host = proposers.getAnsweringLearner(view.getShard(), nowMs);
     return host >= 0 && !health.isSuspected(host) && listLearners(view).contains(host)
         ? OptionalInt.of(host)
         : OptionalInt.empty();
@@ -81,7 +81,7 @@ record LearnerFallback(
   }
 
   private List<Integer> listLearners(View view) {
-    return tracker.getLearners(view.getObject()).getCompleteHostsList();
+    return tracker.getLearners(view.getShard()).getCompleteHostsList();
   }
 
   private OptionalInt selectLearner(View view, IntPredicate isExcluded) {

@@ -155,7 +155,7 @@ final class ProposerSelector {
     }
     receiptCountsByHost.merge(host, 1, Integer::sum);
     ResultHeader header = receipt.getHeader();
-    Entry entry = entries[header.getObject()];
+    Entry entry = entries[header.getShard()];
     entry.receiptCount++;
     entry.lastReceiptMs = nowMs;
     if (entry.rate.recordReceipt(header.getHeight(), nowMs, receipt.getPath().getLeafCount())) {
@@ -207,14 +207,14 @@ final class ProposerSelector {
   }
 
   private Entry getEntry(View view) {
-    Entry entry = entries[view.getObject()];
+    Entry entry = entries[view.getShard()];
     if (entry.viewNumber != view.getNumber()) {
       entry.viewNumber = view.getNumber();
       entry.rankedHosts =
           view.getMembersList().stream()
               .sorted(
                   Comparator.comparing(
-                      Member::getDomain, Views.createProposerOrder(view.getObject())))
+                      Member::getDomain, Views.createProposerOrder(view.getShard())))
               .map(Member::getHost)
               .toList();
     }

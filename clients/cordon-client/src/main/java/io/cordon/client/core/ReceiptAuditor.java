@@ -178,7 +178,7 @@ public final class ReceiptAuditor {
             new RevokedReceipt(
                 request.getClient(),
                 request.getRequestId(),
-                header.getObject(),
+                header.getShard(),
                 header.getHeight()));
   }
 
@@ -277,7 +277,7 @@ public final class ReceiptAuditor {
     Audit audit = new Audit(receipt, requestedAtMs, environment.getMonotonicTimeMs());
     audit.epoch = state.getRoster().getEpoch();
     receipt.getSignaturesList().forEach(signature -> audit.knownHosts.set(signature.getHost()));
-    List<View> views = state.getObjectViews(receipt.getHeader().getObject()).getViewsList();
+    List<View> views = state.getObjectViews(receipt.getHeader().getShard()).getViewsList();
     for (View view : views) {
       if (view.getNumber() == receipt.getHeader().getView()
           || view.getNumber() == views.getLast().getNumber()) {
@@ -334,13 +334,13 @@ public final class ReceiptAuditor {
         ResultHeader header = audit.sample.getHeader();
         HeaderReference reference =
             HeaderReference.newBuilder()
-                .setObject(header.getObject())
+                .setShard(header.getShard())
                 .setHeight(header.getHeight())
                 .setHeaderDigest(entry.getKey())
                 .build();
         if (latestState.get() instanceof VerifiedState state) {
           audit.addUnknownHosts(
-              state.getObjectViews(header.getObject()).getViewsList().getLast(),
+              state.getObjectViews(header.getShard()).getViewsList().getLast(),
               audit.successorHosts);
         }
         audit.queriedHosts =

@@ -6,9 +6,9 @@ import io.cordon.client.VerifiedState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.SessionKeys;
 import io.cordon.protocol.proto.ClientMessage;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.ShardLearners;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ final class RequestTagger {
 
   /** The proposer gets no tag, because it always verifies the signature. */
   RequestTags createTags(
-      Request request, int proposer, VerifiedState state, ObjectLearners learners, long nowMs) {
+      Request request, int proposer, VerifiedState state, ShardLearners learners, long nowMs) {
     ClientSession.KeySet keySet = session.getKeySet(state.getRoster().getHostCount());
     if (hosts.length != keySet.keys().size()) {
       // Hosts store their keys by session id, so each needs its key again.

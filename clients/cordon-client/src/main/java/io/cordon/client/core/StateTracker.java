@@ -10,8 +10,8 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReceiptAudit;
+import io.cordon.protocol.proto.ShardLearners;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -109,9 +109,9 @@ final class StateTracker {
   /**
    * Returns the hosts of the object's learners in the last detailed state. They can be out of date.
    */
-  ObjectLearners getLearners(int object) {
+  ShardLearners getLearners(int object) {
     return detailedState == null
-        ? ObjectLearners.getDefaultInstance()
+        ? ShardLearners.getDefaultInstance()
         : Views.getLearners(detailedState.getGlobalState(), object);
   }
 

@@ -142,7 +142,7 @@ class HistoryAuditorTest {
         record ->
             record
                 .getCandidateChangeBuilder()
-                .setObject(1)
+                .setShard(1)
                 .setCandidate(createMember(0).setReplicaId(99)));
     assertThat(listPromises(2_000)).containsExactly("capacity");
   }

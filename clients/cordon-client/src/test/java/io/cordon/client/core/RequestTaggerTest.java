@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.RequestTags;
+import io.cordon.protocol.proto.ShardLearners;
 import org.junit.jupiter.api.Test;
 
 class RequestTaggerTest {
@@ -49,7 +49,7 @@ class RequestTaggerTest {
     RequestTagger tagger = new RequestTagger(session, hosts);
     ByteString initialId = session.getId();
     runRequests(1);
-    ObjectLearners learners = ObjectLearners.newBuilder().addCompleteHosts(12).build();
+    ShardLearners learners = ShardLearners.newBuilder().addCompleteHosts(12).build();
 
     RequestTags tags = RequestTags.getDefaultInstance();
     for (int i = 0; i <= RequestTagger.REQUESTS_PER_KEY_MESSAGE; i++) {

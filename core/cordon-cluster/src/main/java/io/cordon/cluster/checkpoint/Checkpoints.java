@@ -267,7 +267,7 @@ public final class Checkpoints {
 
   /** Counts a domain's corroboration of a proof that one certified root does not follow another. */
   public void applyRefutation(int domain, WrongRoot proof) {
-    GroupState group = state.findGroup(proof.getObject());
+    GroupState group = state.findGroup(proof.getShard());
     CertifiedCheckpoint.Builder target =
         group == null ? null : group.checkpoints.certified.get(proof.getHeight());
     if (group != null
@@ -278,13 +278,13 @@ public final class Checkpoints {
         && group.checkpoints.isCertified(proof.getStartHeight(), proof.getStartStateRoot())
         && !target.getRefutingDomainsList().contains(domain)) {
       target.addRefutingDomains(domain);
-      state.changes.refutedObjects.add(group.object);
+      state.changes.refutedShards.add(group.shard);
     }
   }
 
   public void voidRefutedCheckpoints() {
-    for (int object : state.changes.refutedObjects) {
-      GroupState group = state.groups.get(object);
+    for (int shard : state.changes.refutedShards) {
+      GroupState group = state.groups.get(shard);
       group.checkpoints.listVoidable().stream()
           .filter(
               item ->
@@ -431,15 +431,13 @@ public final class Checkpoints {
           state.addRecord(
               ManagementRecord.newBuilder()
                   .setCheckpointVoided(
-                      CheckpointVoided.newBuilder()
-                          .setObject(group.object)
-                          .setHeight(voidedHeight)));
+                      CheckpointVoided.newBuilder().setShard(group.shard).setHeight(voidedHeight)));
         });
     voided.clear();
     checkInvariant(
         !group.checkpoints.certified.isEmpty(),
-        "object %d has no checkpoint below %d",
-        group.object,
+        "shard %d has no checkpoint below %d",
+        group.shard,
         height);
     state.changes.markGroupChanged(group);
   }

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Ends the disputes that no exclusion ends, one of an object at a time.
+ * Ends the disputes that no exclusion ends, one of a shard at a time.
  *
  * <p>The log cannot tell how much state a range touches, so a wrong report may be too large to
  * prove. After {@code suspicionMs} every reporter therefore owes <em>steps</em>: reports of one
@@ -68,7 +68,7 @@ final class Disputes {
 
   /**
    * Gives a member that reports too late for steps a new period for them. Otherwise every new
-   * member of a diverged object would lose at once, and the view would never stop changing.
+   * member of a diverged shard would lose at once, and the view would never stop changing.
    */
   void reopenForNewRoot(GroupState group, PendingCheckpoint.Builder pending, ByteString root) {
     if (state.isEnabled(ProtocolFeature.CHECKPOINT_REFUTATION)

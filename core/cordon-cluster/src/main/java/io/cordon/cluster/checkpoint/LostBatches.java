@@ -51,7 +51,7 @@ public final class LostBatches {
     if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
       return;
     }
-    if (replicaId == Endorsements.getEndorserId(group.object)) {
+    if (replicaId == Endorsements.getEndorserId(group.shard)) {
       countLackingEndorser(domain, group, missing);
     } else if (group.findMember(replicaId, domain) instanceof MemberState member) {
       countLackingHost(member.host, group, missing);
@@ -139,7 +139,7 @@ public final class LostBatches {
       return;
     }
     if (!state.isEnabled(ProtocolFeature.LOST_BATCH_QUERIES) || hasEveryAnswer(claims)) {
-      state.changes.lostHeightsByObject.put(group.object, claims.getHeight());
+      state.changes.lostHeightsByShard.put(group.shard, claims.getHeight());
     } else if (!claims.hasQuery()) {
       claims.setQuery(
           LostBatchQuery.newBuilder()
@@ -157,9 +157,9 @@ public final class LostBatches {
   }
 
   public void abandonLostBatches() {
-    state.changes.lostHeightsByObject.forEach(
-        (object, height) ->
-            abandonHeights(state.groups.get(object), height, /* abandonsRange= */ false));
+    state.changes.lostHeightsByShard.forEach(
+        (shard, height) ->
+            abandonHeights(state.groups.get(shard), height, /* abandonsRange= */ false));
   }
 
   /** Abandons one height or, for operators after a failure of the service, all later ones too. */

@@ -8,6 +8,7 @@ import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.GroupTransition;
@@ -18,6 +19,11 @@ import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * All of the cluster state that decides whether an operator change is refused. Tools build it from
@@ -31,18 +37,18 @@ public record ChangeContext(
     Roster roster,
     GlobalState globalState,
     ClientStatus clients,
-    List<ObjectStatus> objects,
+    List<ShardStatus> shards,
     List<Integer> runningDomains,
     boolean quorumEndsEpochs) {
   /**
-   * One object's members, ordered height, certified height (0 if unknown), the group size that
+   * One shard's members, ordered height, certified height (0 if unknown), the group size that
    * operators asked for, and the hosts of the members that have left since the settled checkpoint's
    * view.
    *
    * @param minRestoreHeight the lowest {@code expected_height} that a restore may have
    * @param unsettledLoss of the changes since the settled checkpoint was ordered
    */
-  public record ObjectStatus(
+  public record ShardStatus(
       View view,
       long height,
       long minRestoreHeight,
@@ -79,7 +85,7 @@ public record ChangeContext(
     for (GroupState group : state.groups) {
       GroupTransition.Builder transition =
           GroupTransition.newBuilder()
-              .setObject(group.object)
+              .setShard(group.shard)
               .setTargetCount(group.placement.getTargetCount())
               .addAllFormerHosts(listFormerHosts(group));
       RedundancyLoss loss = group.getUnsettledLoss();
@@ -107,8 +113,25 @@ public record ChangeContext(
     OperatorPlan plan = OperatorPlan.createPlan(this, change);
     RedundancyLoss loss =
         new RemovalBudget(roster, new Roster(plan.membership.build())).computeLoss();
-    return RemovalChecks.listProtectedObjects(this, change, plan).stream()
+    return RemovalChecks.listProtectedShards(this, change, plan).stream()
         .anyMatch(status -> RemovalBudget.requiresCheckpoint(loss, status.unsettledLoss()));
+  }
+
+  /** Returns the shard that has {@code object}, or nothing if there is no such object. */
+  public OptionalInt findShardOf(int object) {
+    return IntStream.range(0, shards.size())
+        .filter(shard -> Views.getObjects(shards.get(shard).view()).contains(object))
+        .findFirst();
+  }
+
+  /** Returns the shards of which {@code change} accepts the loss of every object. */
+  public Set<Integer> findAllowedLossShards(OperatorChange change) {
+    Set<Integer> objects = Set.copyOf(change.getAllowLossOfObjectsList());
+    return shards.stream()
+        .map(ShardStatus::view)
+        .filter(view -> Views.getObjects(view).streamObjects().allMatch(objects::contains))
+        .map(View::getShard)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the membership after {@code change}. */
@@ -138,10 +161,10 @@ public record ChangeContext(
   }
 
   /** The commit may have removed members that its view still lists. */
-  private static ObjectStatus createStatus(ClusterState state, GroupState group) {
+  private static ShardStatus createStatus(ClusterState state, GroupState group) {
     View.Builder view = group.getView().toBuilder().clearMembers();
     group.members.forEach(member -> view.addMembers(member.member));
-    return new ObjectStatus(
+    return new ShardStatus(
         view.build(),
         group.chain.getHeight(),
         findMinRestoreHeight(state, group),

@@ -57,6 +57,7 @@ public final class GenesisValidator {
     for (int object = 0; object < genesis.getObjectsCount(); object++) {
       validateObject(roster, object, genesis.getObjects(object));
     }
+    ShardValidator.validateShards(genesis);
     for (int id = 0; id < genesis.getClientsCount(); id++) {
       checkRange("id of the client at index " + id, genesis.getClients(id).getId(), id, id);
       validateClient(genesis.getClients(id));

@@ -194,7 +194,7 @@ public final class OperatorChanges {
     try {
       RetiredKeys.checkChange(state.cluster.getGenesis(), change.getChange());
       OperatorPlan validPlan = ChangeContext.createContext(state).createPlan(change.getChange());
-      removalDelay.validateObjects();
+      removalDelay.validateShards();
       new RecoveryViews(state).validateChange(change.getChange());
       plan = validPlan;
       outcome.addAllEnrolledClientIds(plan.clients.enrolledIds);
@@ -205,15 +205,14 @@ public final class OperatorChanges {
     state.addRecord(ManagementRecord.newBuilder().setOperatorChange(outcome));
     if (plan != null) {
       applyPlan(plan, change.getChange());
-      change
-          .getChange()
-          .getAllowLossOfObjectsList()
-          .forEach(object -> ConfirmedHolders.recordWaiver(state, object));
+      ChangeContext.createContext(state)
+          .findAllowedLossShards(change.getChange())
+          .forEach(shard -> ConfirmedHolders.recordWaiver(state, shard));
     }
   }
 
   /**
-   * Returns the horizon of the configuration that {@code change} creates. An idle object stores no
+   * Returns the horizon of the configuration that {@code change} creates. An idle shard stores no
    * horizon, so a longer retention would otherwise revive its deleted entries.
    */
   static long computeMinHorizonMs(long previousHorizonMs, OperatorChange change, long logTimeMs) {
@@ -238,19 +237,19 @@ public final class OperatorChanges {
       recordFormerKeys(plan.policy);
     }
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
-    state.operators.clearFrozenObjects().addAllFrozenObjects(plan.frozenObjects.values());
+    state.operators.clearFrozenShards().addAllFrozenShards(plan.frozenShards.values());
     if (plan.confirmedTimeMs != 0) {
       state.operators.setConfirmedTimeMs(plan.confirmedTimeMs);
     }
     plan.firstAbandonedHeights.forEach(
-        (object, firstHeight) ->
+        (shard, firstHeight) ->
             lostBatches.abandonHeights(
-                state.groups.get(object), firstHeight, /* abandonsRange= */ true));
+                state.groups.get(shard), firstHeight, /* abandonsRange= */ true));
     plan.restoredRoots.forEach(
-        (object, root) -> restoration.restoreObject(state.groups.get(object), root));
+        (shard, root) -> restoration.restoreShard(state.groups.get(shard), root));
     plan.replicaCounts.forEach(
-        (object, replicaCount) -> {
-          GroupState group = state.groups.get(object);
+        (shard, replicaCount) -> {
+          GroupState group = state.groups.get(shard);
           group.placement.setTargetCount(replicaCount);
           if (replicaCount < group.getView().getReplicaCount()) {
             state.changes.markViewChanged(group);

@@ -1,8 +1,8 @@
 package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ProtocolFeature;
@@ -13,7 +13,7 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ExecutionConfig;
-import io.cordon.protocol.proto.FrozenObject;
+import io.cordon.protocol.proto.FrozenShard;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.MoveHost;
@@ -40,7 +40,7 @@ final class OperatorPlan {
   final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
-  final TreeMap<Integer, FrozenObject> frozenObjects = new TreeMap<>();
+  final TreeMap<Integer, FrozenShard> frozenShards = new TreeMap<>();
   OperatorPolicy policy;
   int protocolVersion;
 
@@ -60,8 +60,8 @@ final class OperatorPlan {
     clients = new ClientPlan(context);
     context
         .globalState()
-        .getFrozenObjectsList()
-        .forEach(item -> frozenObjects.put(item.getObject(), item));
+        .getFrozenShardsList()
+        .forEach(item -> frozenShards.put(item.getShard(), item));
   }
 
   static OperatorPlan createPlan(ChangeContext context, OperatorChange change)
@@ -118,12 +118,13 @@ final class OperatorPlan {
       case SET_PROTOCOL_VERSION -> setProtocolVersion(action.getSetProtocolVersion());
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
       case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
-      case RESTORE_OBJECT -> restoreObject(action.getRestoreObject());
+      case RESTORE_OBJECT -> restoreShard(action.getRestoreObject());
       case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case ABANDON_HEIGHTS -> abandonHeights(action.getAbandonHeights());
-      case FREEZE_OBJECT -> freezeObject(action.getFreezeObject());
-      case UNFREEZE_OBJECT -> unfreezeObject(action.getUnfreezeObject());
+      case FREEZE_OBJECT -> freezeShard(action.getFreezeObject());
+      case UNFREEZE_OBJECT -> unfreezeShard(action.getUnfreezeObject());
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY -> clients.applyAction(action);
+      case SPLIT_SHARD -> throw new InvalidMessageException("the action is empty or unknown");
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
         if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
@@ -192,12 +193,11 @@ final class OperatorPlan {
   }
 
   private void setReplicaCount(SetReplicaCount action) throws InvalidMessageException {
-    findObject(action.getObject());
-    replicaCounts.put(action.getObject(), action.getReplicaCount());
+    replicaCounts.put(findShard(action.getObject()).view().getShard(), action.getReplicaCount());
   }
 
-  private void restoreObject(RestoreObject action) throws InvalidMessageException {
-    ObjectStatus status = findObject(action.getObject());
+  private void restoreShard(RestoreObject action) throws InvalidMessageException {
+    ShardStatus status = findShard(action.getObject());
     if (Views.hasQuorum(status.view())) {
       throw new InvalidMessageException(
           "object %d has a quorum, so a restore would discard confirmed writes",
@@ -214,28 +214,28 @@ final class OperatorPlan {
           "state_root has %d bytes, expected %d",
           action.getStateRoot().size(), Digests.DIGEST_BYTES);
     }
-    restoredRoots.put(action.getObject(), action.getStateRoot());
-    frozenObjects.remove(action.getObject());
+    restoredRoots.put(status.view().getShard(), action.getStateRoot());
+    frozenShards.remove(status.view().getShard());
   }
 
-  private void freezeObject(int object) throws InvalidMessageException {
-    findObject(object);
-    frozenObjects.putIfAbsent(
-        object,
-        FrozenObject.newBuilder()
-            .setObject(object)
+  private void freezeShard(int object) throws InvalidMessageException {
+    int shard = findShard(object).view().getShard();
+    frozenShards.putIfAbsent(
+        shard,
+        FrozenShard.newBuilder()
+            .setShard(shard)
             .setFreezeId(context.globalState().getOperatorSequence())
             .build());
   }
 
-  private void unfreezeObject(int object) throws InvalidMessageException {
-    if (frozenObjects.remove(object) == null) {
+  private void unfreezeShard(int object) throws InvalidMessageException {
+    if (frozenShards.remove(context.findShardOf(object).orElse(-1)) == null) {
       throw new InvalidMessageException("object %d is not frozen", object);
     }
   }
 
   private void abandonHeights(AbandonHeights action) throws InvalidMessageException {
-    ObjectStatus status = findObject(action.getObject());
+    ShardStatus status = findShard(action.getObject());
     if (action.getFirstHeight() <= status.certifiedHeight()
         || action.getFirstHeight() > status.height()) {
       throw new InvalidMessageException(
@@ -245,7 +245,7 @@ final class OperatorPlan {
     boolean allowsLaterView = ProtocolFeature.LATER_RECOVERY_VIEWS.isEnabled(context.globalState());
     if (action.getExpectedFreezeId() != 0) {
       if (action.getExpectedFreezeId()
-          != FrozenObjects.getFreezeId(context.globalState(), action.getObject())) {
+          != FrozenShards.getFreezeId(context.globalState(), status.view().getShard())) {
         throw new InvalidMessageException(
             "freeze %d of object %d has ended, so it may have new receipts; run 'cordon service recover' again",
             action.getExpectedFreezeId(), action.getObject());
@@ -257,8 +257,8 @@ final class OperatorPlan {
           "object %d is no longer at view %d and certified height %d, so it may have new receipts; run 'cordon service recover' again",
           action.getObject(), action.getExpectedView(), action.getExpectedCertifiedHeight());
     }
-    firstAbandonedHeights.put(action.getObject(), action.getFirstHeight());
-    frozenObjects.remove(action.getObject());
+    firstAbandonedHeights.put(status.view().getShard(), action.getFirstHeight());
+    frozenShards.remove(status.view().getShard());
   }
 
   private int findDomain(String name) throws InvalidMessageException {
@@ -273,21 +273,25 @@ final class OperatorPlan {
         .orElseThrow(() -> new InvalidMessageException("host %s does not exist", name));
   }
 
-  private ObjectStatus findObject(int object) throws InvalidMessageException {
-    if (object < 0 || object >= context.objects().size()) {
-      throw new InvalidMessageException("object %d does not exist", object);
-    }
-    return context.objects().get(object);
+  private ShardStatus findShard(int object) throws InvalidMessageException {
+    return context
+        .shards()
+        .get(
+            context
+                .findShardOf(object)
+                .orElseThrow(
+                    () -> new InvalidMessageException("object %d does not exist", object)));
   }
 
   private void validateGroups(Roster roster) throws InvalidMessageException {
     boolean fewerDomains =
         roster.getActiveDomains().size() < context.roster().getActiveDomains().size();
-    for (ObjectStatus status : context.objects()) {
+    for (ShardStatus status : context.shards()) {
       View view = status.view();
-      int replicaCount = replicaCounts.getOrDefault(view.getObject(), status.targetCount());
-      if (fewerDomains || replicaCounts.containsKey(view.getObject())) {
-        GenesisValidator.validateReplicaCount(roster, view.getObject(), replicaCount);
+      int replicaCount = replicaCounts.getOrDefault(view.getShard(), status.targetCount());
+      if (fewerDomains || replicaCounts.containsKey(view.getShard())) {
+        GenesisValidator.validateReplicaCount(
+            roster, Views.getObjects(view).getFirstObject(), replicaCount);
       }
       long remainingCount =
           view.getMembersList().stream()
@@ -297,7 +301,7 @@ final class OperatorPlan {
       if (remainingCount < view.getMembersCount() && remainingCount < quorum) {
         throw new InvalidMessageException(
             "object %d would keep %d members and needs %d; drain the hosts first, or remove fewer at a time",
-            view.getObject(), remainingCount, quorum);
+            Views.getObjects(view).getFirstObject(), remainingCount, quorum);
       }
     }
   }

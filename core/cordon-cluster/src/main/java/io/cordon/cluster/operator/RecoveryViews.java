@@ -26,7 +26,7 @@ record RecoveryViews(ClusterState state) {
   }
 
   private void validateAbandonment(AbandonHeights action) throws InvalidMessageException {
-    GroupState group = state.groups.get(action.getObject());
+    GroupState group = state.getGroupOfObject(action.getObject());
     // That many domains can have returned with disks from before their fences.
     long restartView = state.progress.getRestartView();
     if (action.getExpectedView() < restartView && group.getView().getNumber() >= restartView) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * @param planned the membership after the change
  */
 record RemovalBudget(Roster current, Roster planned) {
-  /** Adds the change's loss to every object, and requests the checkpoints that repair it. */
+  /** Adds the change's loss to every shard, and requests the checkpoints that repair it. */
   void recordLoss(ClusterState state) {
     RedundancyLoss loss = computeLoss();
     if (loss.equals(RedundancyLoss.getDefaultInstance())) {
@@ -55,18 +55,18 @@ record RemovalBudget(Roster current, Roster planned) {
         .build();
   }
 
-  /** Checks a removal with {@code loss} against the {@code unsettledLoss} of {@code object}. */
-  void validateLoss(int object, RedundancyLoss loss, RedundancyLoss unsettledLoss)
+  /** Checks a removal with {@code loss} against the {@code unsettledLoss} of {@code shard}. */
+  void validateLoss(int shard, RedundancyLoss loss, RedundancyLoss unsettledLoss)
       throws InvalidMessageException {
     if (exceedsBudget(loss)) {
       throw new InvalidMessageException(
           "the change %s, so object %d could lose the last correct copy of a write; remove the hosts of each domain in a separate change, or accept its loss with change prepare --allow-loss %d",
-          describeLoss(loss), object, object);
+          describeLoss(loss), shard, shard);
     }
     if (requiresCheckpoint(loss, unsettledLoss)) {
       throw new InvalidMessageException(
           "object %d has settled no checkpoint since a change that %s, so it could lose the last correct copy of a write; try again when 'cordon status' shows it serving with no missing copy, or accept its loss with change prepare --allow-loss %d",
-          object, describeLoss(unsettledLoss), object);
+          shard, describeLoss(unsettledLoss), shard);
     }
   }
 

@@ -1,18 +1,19 @@
 package io.cordon.cluster.operator;
 
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
 import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RedundancyLoss;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Refuses the removal of hosts that may have the last copies of the log or of an object. A removed
+ * Refuses the removal of hosts that may have the last copies of the log or of a shard. A removed
  * host's key is never accepted again, so its disk is lost to the cluster.
  *
  * @param roster the membership after the change
@@ -29,10 +30,10 @@ record RemovalChecks(ChangeContext context, Roster roster) {
   static void validateRemovals(ChangeContext context, OperatorChange change, OperatorPlan plan)
       throws InvalidMessageException {
     RemovalChecks checks = new RemovalChecks(context, new Roster(plan.membership.build()));
-    List<ObjectStatus> protectedObjects = listProtectedObjects(context, change, plan);
+    List<ShardStatus> protectedShards = listProtectedShards(context, change, plan);
     if (ProtocolFeature.LEARNERS.isEnabled(context.globalState())) {
       checks.validateCopyCapacity(change);
-      for (ObjectStatus status : protectedObjects) {
+      for (ShardStatus status : protectedShards) {
         checks.validateCopyCount(status, plan);
       }
     }
@@ -44,24 +45,25 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     checks.validateDepartingDomains();
     RemovalBudget budget = new RemovalBudget(context.roster(), checks.roster);
     RedundancyLoss loss = budget.computeLoss();
-    for (ObjectStatus status : protectedObjects) {
-      checks.validateObjectHolders(status);
+    for (ShardStatus status : protectedShards) {
+      checks.validateShardHolders(status);
       if (ProtocolFeature.LEARNERS.isEnabled(context.globalState())) {
         checks.validateCompleteCopies(status.view());
       }
       if (ProtocolFeature.REMOVAL_BUDGET.isEnabled(context.globalState())) {
-        budget.validateLoss(status.view().getObject(), loss, status.unsettledLoss());
+        budget.validateLoss(
+            Views.getObjects(status.view()).getFirstObject(), loss, status.unsettledLoss());
       }
     }
   }
 
-  /** Returns the objects that {@code change} neither restores nor allows to be lost. */
-  static List<ObjectStatus> listProtectedObjects(
+  /** Returns the shards that {@code change} neither restores nor allows to be lost. */
+  static List<ShardStatus> listProtectedShards(
       ChangeContext context, OperatorChange change, OperatorPlan plan) {
-    Set<Integer> allowedLossObjects = Set.copyOf(change.getAllowLossOfObjectsList());
-    return context.objects().stream()
-        .filter(status -> !plan.restoredRoots.containsKey(status.view().getObject()))
-        .filter(status -> !allowedLossObjects.contains(status.view().getObject()))
+    Set<Integer> allowedLossShards = context.findAllowedLossShards(change);
+    return context.shards().stream()
+        .filter(status -> !plan.restoredRoots.containsKey(status.view().getShard()))
+        .filter(status -> !allowedLossShards.contains(status.view().getShard()))
         .toList();
   }
 
@@ -74,11 +76,11 @@ record RemovalChecks(ChangeContext context, Roster roster) {
    * domain can raise f, and a host can make its domain's standbys dedicated.
    */
   private void validateCopyCapacity(OperatorChange change) throws InvalidMessageException {
-    int objectCount = context.objects().size();
-    if (RequiredHolders.countRequiredHolders(context.roster(), objectCount) > 0
-        && RequiredHolders.countRequiredHolders(roster, objectCount) == 0
-        && !IntStream.range(0, objectCount)
-            .allMatch(Set.copyOf(change.getAllowLossOfObjectsList())::contains)) {
+    int shardCount = context.shards().size();
+    if (RequiredHolders.countRequiredHolders(context.roster(), shardCount) > 0
+        && RequiredHolders.countRequiredHolders(roster, shardCount) == 0
+        && !IntStream.range(0, shardCount)
+            .allMatch(context.findAllowedLossShards(change)::contains)) {
       throw new InvalidMessageException(
           "the hosts would lack the capacity for %d copies of each object, so f domains could destroy one; add hosts with more capacity, or list every object in change prepare --allow-loss",
           Endorsements.getRequiredDomainCount(roster));
@@ -86,27 +88,27 @@ record RemovalChecks(ChangeContext context, Roster roster) {
   }
 
   /** With a fixed copy_count, a smaller group or a larger f can end the wait for f + 2 copies. */
-  private void validateCopyCount(ObjectStatus status, OperatorPlan plan)
+  private void validateCopyCount(ShardStatus status, OperatorPlan plan)
       throws InvalidMessageException {
-    int object = status.view().getObject();
+    ObjectSet objects = Views.getObjects(status.view());
     int currentCount =
         Copies.getCopyCount(context.parameters(), context.roster(), status.targetCount());
     int plannedCount =
         Copies.getCopyCount(
             context.parameters(),
             roster,
-            plan.replicaCounts.getOrDefault(object, status.targetCount()));
+            plan.replicaCounts.getOrDefault(status.view().getShard(), status.targetCount()));
     int requiredCount = Endorsements.getRequiredDomainCount(roster);
     if (currentCount >= Endorsements.getRequiredDomainCount(context.roster())
         && plannedCount < requiredCount) {
       throw new InvalidMessageException(
-          "object %d would have %d copies, expected at least %d, because copy_count is %d; set its replicas to %d, or accept its loss with change prepare --allow-loss %d",
-          object,
+          "object %d would have %d copies, expected at least %d, because copy_count is %d; set its replicas to %d, or accept its loss with change prepare --allow-loss %s",
+          objects.getFirstObject(),
           plannedCount,
           requiredCount,
           context.parameters().getCopyCount(),
           requiredCount,
-          object);
+          objects);
     }
   }
 
@@ -151,7 +153,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
    * Each write since the settled checkpoint is stored in q domains, by members or former members.
    * More than n - q of those must remain, because that many may be faulty.
    */
-  private void validateObjectHolders(ObjectStatus status) throws InvalidMessageException {
+  private void validateShardHolders(ShardStatus status) throws InvalidMessageException {
     View view = status.view();
     int quorum = Views.getQuorum(view);
     // During a grace period, the view still lists the members that did not return.
@@ -162,8 +164,8 @@ record RemovalChecks(ChangeContext context, Roster roster) {
             .count();
     if (runningCount < quorum) {
       throw new InvalidMessageException(
-          "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with change prepare --allow-loss %d",
-          view.getObject(), runningCount, quorum, view.getObject());
+          "object %d has %d members and needs %d, so a removed host may have its last copy; start its hosts and wait for a quorum, or accept its loss with change prepare --allow-loss %s",
+          Views.getObjects(view).getFirstObject(), runningCount, quorum, Views.getObjects(view));
     }
 
     List<Integer> holders =
@@ -179,18 +181,21 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     int maxLostCount = 2 * quorum - view.getReplicaCount() - 1;
     if (lostDomainCount > maxLostCount && holders.stream().anyMatch(this::removesHost)) {
       throw new InvalidMessageException(
-          "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with change prepare --allow-loss %d",
-          view.getObject(), lostDomainCount, maxLostCount, view.getObject());
+          "object %d would lose the copies of its latest writes in %d domains, limit %d; remove fewer hosts at a time, wait for its next checkpoint, or accept its loss with change prepare --allow-loss %s",
+          Views.getObjects(view).getFirstObject(),
+          lostDomainCount,
+          maxLostCount,
+          Views.getObjects(view));
     }
   }
 
   /**
    * Complete copies in at most f domains can all be hostile. Any removed host can then be the last
-   * correct holder, as a former learner or as an endorser. An object whose copy count or capacity
+   * correct holder, as a former learner or as an endorser. A shard whose copy count or capacity
    * gives it fewer than f + 2 replicas never had that protection.
    */
   private void validateCompleteCopies(View view) throws InvalidMessageException {
-    ObjectLearners learners = Views.getLearners(context.globalState(), view.getObject());
+    ShardLearners learners = Views.getLearners(context.globalState(), view.getShard());
     int placedCount =
         view.getMembersCount()
             + learners.getCompleteHostsCount()
@@ -207,8 +212,11 @@ record RemovalChecks(ChangeContext context, Roster roster) {
     if (placedCount >= Endorsements.getRequiredDomainCount(context.roster())
         && remainingCount <= maxFaulty) {
       throw new InvalidMessageException(
-          "object %d would keep complete copies in %d domains, expected at least %d; remove fewer hosts at a time, wait until its learners are complete, or accept its loss with change prepare --allow-loss %d",
-          view.getObject(), remainingCount, maxFaulty + 1, view.getObject());
+          "object %d would keep complete copies in %d domains, expected at least %d; remove fewer hosts at a time, wait until its learners are complete, or accept its loss with change prepare --allow-loss %s",
+          Views.getObjects(view).getFirstObject(),
+          remainingCount,
+          maxFaulty + 1,
+          Views.getObjects(view));
     }
   }
 }

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Keeps a change that removes hosts pending until no object depends on those {@link
- * DepartingHosts}. The timeout bounds how long it blocks other changes.
+ * Keeps a change that removes hosts pending until no shard depends on those {@link DepartingHosts}.
+ * The timeout bounds how long it blocks other changes.
  */
 record RemovalDelay(ClusterState state) {
   /** Returns whether the pending {@code change} must stay pending after this commit. */
@@ -50,15 +50,15 @@ record RemovalDelay(ClusterState state) {
   }
 
   /** Throws if the timeout has ended the delay. */
-  void validateObjects() throws InvalidMessageException {
+  void validateShards() throws InvalidMessageException {
     for (GroupState group : state.groups) {
       if (!DepartingHosts.isReady(group)) {
         throw new InvalidMessageException(
-            "after %d s, fewer than %d other hosts have a current copy of object %d, so a removed host may be one of only two correct holders of a write; drain the hosts and wait until 'cordon status' shows no missing copy, or accept its loss with change prepare --allow-loss %d",
+            "after %d s, fewer than %d other hosts have a current copy of object %d, so a removed host may be one of only two correct holders of a write; drain the hosts and wait until 'cordon status' shows no missing copy, or accept its loss with change prepare --allow-loss %s",
             state.timeouts.removalMs / 1_000,
             state.getRequiredHolderCount(group),
-            group.object,
-            group.object);
+            group.getObjects().getFirstObject(),
+            group.getObjects());
       }
     }
   }
@@ -95,8 +95,8 @@ record RemovalDelay(ClusterState state) {
         .getPendingRemovalBuilder()
         .addAllHosts(removedHosts)
         .setDeadlineMs(state.getActiveMs() + state.timeouts.removalMs);
-    RemovalChecks.listProtectedObjects(context, change, plan).stream()
-        .map(status -> state.groups.get(status.view().getObject()))
+    RemovalChecks.listProtectedShards(context, change, plan).stream()
+        .map(status -> state.groups.get(status.view().getShard()))
         .forEach(group -> group.placement.setRemovalState(RemovalState.AWAITING_COPIES));
   }
 

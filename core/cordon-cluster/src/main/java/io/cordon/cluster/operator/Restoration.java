@@ -13,7 +13,7 @@ import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
 
 /**
- * Gives an object a state that operators supply.
+ * Gives a shard a state that operators supply.
  *
  * <p>The state becomes the only checkpoint, at a new height whose batch digest is of no batch. No
  * existing copy can execute that height, and all existing replica ids end here. So every replica
@@ -29,7 +29,7 @@ final class Restoration {
     this.viewChanges = viewChanges;
   }
 
-  void restoreObject(GroupState group, ByteString stateRoot) {
+  void restoreShard(GroupState group, ByteString stateRoot) {
     viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_OPERATOR);
     viewChanges.cancelCandidates(group, _ -> true);
     group.formerMembers.clear();

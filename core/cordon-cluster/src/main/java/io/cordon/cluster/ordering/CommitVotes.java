@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The votes of the commit that is being applied, as one linked list for each object. A block has
- * votes for many objects, so tallying in block order would miss the processor's caches for each.
+ * The votes of the commit that is being applied, as one linked list for each shard. A block has
+ * votes for many shards, so tallying in block order would miss the processor's caches for each.
  */
 final class CommitVotes {
   /** The end of a list. Vote indexes start at 1. */
@@ -47,18 +47,18 @@ final class CommitVotes {
   private int[] batchBits = {};
   private int voteCount;
 
-  CommitVotes(int objectCount) {
-    firstVotes = new int[objectCount];
-    lastVotes = new int[objectCount];
+  CommitVotes(int shardCount) {
+    firstVotes = new int[shardCount];
+    lastVotes = new int[shardCount];
     setCapacity(INITIAL_CAPACITY);
   }
 
-  /** Appends the votes of {@code payload} for known objects and legal sizes. */
+  /** Appends the votes of {@code payload} for known shards and legal sizes. */
   void addVotes(DomainBlock block, Payload payload) {
     PackedVotes.visitVotes(
         payload,
         (replicaId, expiryMs, batchKib, byProposer, source, offset) -> {
-          int vote = addVote(ReplicaIds.getObject(replicaId), expiryMs, batchKib, source, offset);
+          int vote = addVote(ReplicaIds.getShard(replicaId), expiryMs, batchKib, source, offset);
           replicaIds[vote] = replicaId;
           proposerVotes[vote] = byProposer;
           blocks[vote] = block;
@@ -72,7 +72,7 @@ final class CommitVotes {
       int vote =
           batch.getBatchDigest().size() == Digests.DIGEST_BYTES
               ? addVote(
-                  batch.getObject(),
+                  batch.getShard(),
                   batch.getExpiryMs(),
                   batch.getBatchKib(),
                   batch.getBatchDigest(),
@@ -89,9 +89,9 @@ final class CommitVotes {
    * Returns the index of the new vote, or {@link #NO_VOTE}, whose array elements are never read.
    */
   @SuppressWarnings("deprecation") // The replacement allocates a substring.
-  private int addVote(int object, long expiryMs, int batchKib, ByteString source, int offset) {
-    if (object < 0
-        || object >= firstVotes.length
+  private int addVote(int shard, long expiryMs, int batchKib, ByteString source, int offset) {
+    if (shard < 0
+        || shard >= firstVotes.length
         || batchKib < 1
         || batchKib > Limits.MAX_BATCH_BYTES >> 10) {
       return NO_VOTE;
@@ -105,17 +105,17 @@ final class CommitVotes {
     batchKibs[vote] = batchKib;
     bundleVoters.add(null);
     source.copyTo(digests, offset, vote * Digests.DIGEST_BYTES, Digests.DIGEST_BYTES);
-    if (firstVotes[object] == NO_VOTE) {
-      firstVotes[object] = vote;
+    if (firstVotes[shard] == NO_VOTE) {
+      firstVotes[shard] = vote;
     } else {
-      nextVotes[lastVotes[object]] = vote;
+      nextVotes[lastVotes[shard]] = vote;
     }
-    lastVotes[object] = vote;
+    lastVotes[shard] = vote;
     return vote;
   }
 
-  int getFirstVote(int object) {
-    return firstVotes[object];
+  int getFirstVote(int shard) {
+    return firstVotes[shard];
   }
 
   int getNextVote(int vote) {

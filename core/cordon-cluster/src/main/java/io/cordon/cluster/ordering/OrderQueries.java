@@ -8,16 +8,16 @@ import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.cluster.state.VoteTallies;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectQuery;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OpenTally;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.OrderedHeight;
+import io.cordon.protocol.proto.ShardQuery;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.Vote;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a witness of the local domain what the log holds about the objects that it probes. */
+/** Tells a witness of the local domain what the log holds about the shards that it probes. */
 public final class OrderQueries {
   private OrderQueries() {}
 
@@ -28,35 +28,34 @@ public final class OrderQueries {
             .setEpoch(state.roster.getEpoch())
             .setCommitIndex(state.progress.getCommitIndex())
             .setActiveTimeMs(state.getActiveMs());
-    for (ObjectQuery objectQuery : query.getObjectsList()) {
-      if (state.findGroup(objectQuery.getObject()) instanceof GroupState group) {
-        ObjectStatus.Builder objectStatus = describeGroup(state, domain, group);
-        objectQuery.getBatchesList().stream()
+    for (ShardQuery shardQuery : query.getShardsList()) {
+      if (state.findGroup(shardQuery.getShard()) instanceof GroupState group) {
+        ShardStatus.Builder shardStatus = describeGroup(state, domain, group);
+        shardQuery.getBatchesList().stream()
             .filter(vote -> vote.getExpiryMs() >= state.getLogTimeMs())
-            .forEach(vote -> addTally(group, vote, objectStatus));
-        objectQuery.getHeightsList().forEach(height -> addHeight(group, height, objectStatus));
-        objectQuery
-            .getRootObjectsList()
-            .forEach(
-                object -> objectStatus.addCertifiedStateRoots(findCertifiedRoot(state, object)));
-        if (objectQuery.hasKnownHeight()) {
-          objectStatus
+            .forEach(vote -> addTally(group, vote, shardStatus));
+        shardQuery.getHeightsList().forEach(height -> addHeight(group, height, shardStatus));
+        shardQuery
+            .getRootShardsList()
+            .forEach(shard -> shardStatus.addCertifiedStateRoots(findCertifiedRoot(state, shard)));
+        if (shardQuery.hasKnownHeight()) {
+          shardStatus
               .getUpdateBuilder()
               .setHead(group.chain.getHead())
               .setGroup(group.buildGroup(state.roster))
-              .addAllEntries(group.chain.listEntriesAbove(objectQuery.getKnownHeight()));
+              .addAllEntries(group.chain.listEntriesAbove(shardQuery.getKnownHeight()));
         }
-        status.addObjects(objectStatus);
+        status.addShards(shardStatus);
       }
     }
     return status.build();
   }
 
-  private static ObjectStatus.Builder describeGroup(
+  private static ShardStatus.Builder describeGroup(
       ClusterState state, int domain, GroupState group) {
-    ObjectStatus.Builder status =
-        ObjectStatus.newBuilder()
-            .setObject(group.object)
+    ShardStatus.Builder status =
+        ShardStatus.newBuilder()
+            .setShard(group.shard)
             .setCertifiedHeight(group.checkpoints.getLatestHeight())
             .setQuorum(group.getQuorum())
             .setHeadHeight(group.chain.getHeight())
@@ -92,7 +91,7 @@ public final class OrderQueries {
     return Long.MAX_VALUE;
   }
 
-  private static void addTally(GroupState group, Vote vote, ObjectStatus.Builder status) {
+  private static void addTally(GroupState group, Vote vote, ShardStatus.Builder status) {
     if (findTally(group, new VoteTallies.Key(vote)) instanceof VoteTallies.Tally tally) {
       status.addTallies(
           OpenTally.newBuilder()
@@ -114,7 +113,7 @@ public final class OrderQueries {
     return batch == null ? null : new VoteTallies.Tally(batch.voterMask, Long.MAX_VALUE);
   }
 
-  private static void addHeight(GroupState group, long height, ObjectStatus.Builder status) {
+  private static void addHeight(GroupState group, long height, ShardStatus.Builder status) {
     if (group.chain.findByHeight(height) instanceof OrderedBatch batch) {
       status.addHeights(
           OrderedHeight.newBuilder()
@@ -125,8 +124,8 @@ public final class OrderQueries {
     }
   }
 
-  private static ByteString findCertifiedRoot(ClusterState state, int object) {
-    return state.findGroup(object) instanceof GroupState group
+  private static ByteString findCertifiedRoot(ClusterState state, int shard) {
+    return state.findGroup(shard) instanceof GroupState group
         ? group.checkpoints.certified.lastEntry().getValue().getCheckpoint().getStateRoot()
         : ByteString.EMPTY;
   }

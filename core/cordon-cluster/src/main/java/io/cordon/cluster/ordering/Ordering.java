@@ -46,7 +46,7 @@ public final class Ordering {
   /** How long a batch that asks for it waits, after its quorum, for the remaining votes. */
   public static final int MAX_WAIT_COMMITS = 3;
 
-  /** An object whose members certify nothing stops ordering at these limits. */
+  /** A shard whose members certify nothing stops ordering at these limits. */
   public static final int MAX_UNCERTIFIED_HEIGHTS = 4096;
 
   private static final int MAX_PENDING_CHECKPOINTS = 256;
@@ -58,8 +58,8 @@ public final class Ordering {
   private static final int MAX_CERTIFIED_CHECKPOINTS = 512;
 
   /**
-   * With 4 MiB that some member has not reported, an object orders 128 KiB/s for each correct
-   * witness that a majority of complaints needs. Voters can choose to serve only those.
+   * With 4 MiB that some member has not reported, a shard orders 128 KiB/s for each correct witness
+   * that a majority of complaints needs. Voters can choose to serve only those.
    */
   private static final int MAX_UNTHROTTLED_PENDING = 8;
 
@@ -97,9 +97,9 @@ public final class Ordering {
   public void orderVotedBatches() {
     bundleVotes.expandVotes();
     LinkedHashMap<VoteTallies.Key, Voters> votersByBatch = new LinkedHashMap<>();
-    for (int object = 0; object < state.groups.size(); object++) {
-      GroupState group = state.groups.get(object);
-      if (votes.getFirstVote(object) != CommitVotes.NO_VOTE) {
+    for (int shard = 0; shard < state.groups.size(); shard++) {
+      GroupState group = state.groups.get(shard);
+      if (votes.getFirstVote(shard) != CommitVotes.NO_VOTE) {
         mergeVotes(group, votersByBatch);
         while (!votersByBatch.isEmpty()) {
           Map.Entry<VoteTallies.Key, Voters> batch = votersByBatch.pollFirstEntry();
@@ -126,7 +126,7 @@ public final class Ordering {
   private void mergeVotes(GroupState group, Map<VoteTallies.Key, Voters> votersByBatch) {
     Voters voters = null;
     int previous = CommitVotes.NO_VOTE;
-    for (int vote = votes.getFirstVote(group.object);
+    for (int vote = votes.getFirstVote(group.shard);
         vote != CommitVotes.NO_VOTE;
         vote = votes.getNextVote(vote)) {
       List<BundleVoter> bundleVoters = votes.getBundleVoters(vote);
@@ -141,7 +141,7 @@ public final class Ordering {
       previous = vote;
       if (bundleVoters != null) {
         addBundleVoters(group, voters, bundleVoters, votes.getBatchBit(vote));
-      } else if (votes.getReplicaId(vote) == Endorsements.getEndorserId(group.object)) {
+      } else if (votes.getReplicaId(vote) == Endorsements.getEndorserId(group.shard)) {
         int domain = votes.getBlock(vote).domain();
         if (!DepartingHosts.isFencedDomain(state, group, domain)) {
           voters.storageDomains.set(domain);
@@ -165,7 +165,7 @@ public final class Ordering {
     return group.findMember(replicaId, domain) != null
         || (state.isEnabled(ProtocolFeature.LEARNERS)
             && (group.findCandidate(replicaId, domain) != null
-                || (replicaId == Endorsements.getEndorserId(group.object)
+                || (replicaId == Endorsements.getEndorserId(group.shard)
                     && holders.requiresEndorsements(group))));
   }
 
@@ -223,10 +223,10 @@ public final class Ordering {
    * members'.
    */
   private void applyStorageVotes(GroupState group) {
-    for (int vote = votes.getFirstVote(group.object);
+    for (int vote = votes.getFirstVote(group.shard);
         vote != CommitVotes.NO_VOTE;
         vote = votes.getNextVote(vote)) {
-      if (votes.getReplicaId(vote) != Endorsements.getEndorserId(group.object)
+      if (votes.getReplicaId(vote) != Endorsements.getEndorserId(group.shard)
           || !isValidExpiry(votes.getExpiryMs(vote))) {
         continue;
       }
@@ -320,7 +320,7 @@ public final class Ordering {
   }
 
   /** Orders an empty batch if no request has come to carry a checkpoint that is due. */
-  public void checkpointIdleObject(GroupState group) {
+  public void checkpointIdleShard(GroupState group) {
     OrderChain chain = group.chain;
     boolean uncovered = chain.checkpointRequired || chain.getHeight() > chain.lastCheckpointHeight;
     // Votes that lead to no entry can show a blocked group. Reports then tell which learners run.
@@ -358,7 +358,7 @@ public final class Ordering {
   }
 
   private void orderEmptyBatch(GroupState group, OrderEntry.Builder entry) {
-    Batch emptyBatch = Batch.newBuilder().setObject(group.object).build();
+    Batch emptyBatch = Batch.newBuilder().setShard(group.shard).build();
     entry.setBatchDigest(MessageDigests.hashBatch(emptyBatch));
     appendEntry(group, entry, /* voterMask= */ 0);
   }
@@ -435,9 +435,9 @@ public final class Ordering {
   }
 
   private boolean isFrozen(GroupState group) {
-    return state.operators.getFrozenObjectsCount() > 0
-        && state.operators.getFrozenObjectsList().stream()
-            .anyMatch(frozen -> frozen.getObject() == group.object);
+    return state.operators.getFrozenShardsCount() > 0
+        && state.operators.getFrozenShardsList().stream()
+            .anyMatch(frozen -> frozen.getShard() == group.shard);
   }
 
   private void appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 
 /**
  * Starts {@link Moves} from a domain's busy hosts to its least busy one. It never chooses a domain,
- * so load, which an attacker can generate, changes no object's exposure.
+ * so load, which an attacker can generate, changes no shard's exposure.
  */
 final class Balancer {
   /** A move must leave its target this many eighths below the source's former load. */
@@ -26,7 +26,7 @@ final class Balancer {
   /** A split bundle costs its proposer a further frame, and the log a further vote, each round. */
   private static final int SPLIT_MARGIN_EIGHTHS = 2;
 
-  private static final int MAX_OBJECTS_PER_MOVE = 8;
+  private static final int MAX_SHARDS_PER_MOVE = 8;
   private static final int DOMAINS_PER_MOVE = 4;
 
   private final ClusterState state;
@@ -56,8 +56,8 @@ final class Balancer {
   }
 
   /**
-   * Returns whether a recovery delays only the moves of its own object, and those that would need
-   * its host or its transfer slot. One hostile domain can keep some object recovering at all times.
+   * Returns whether a recovery delays only the moves of its own shard, and those that would need
+   * its host or its transfer slot. One hostile domain can keep some shard recovering at all times.
    */
   private boolean hasLocalRecoveries() {
     return state.isEnabled(ProtocolFeature.LOCAL_RECOVERIES);
@@ -80,13 +80,13 @@ final class Balancer {
   private void startMoves() {
     BitSet movingDomains = new BitSet();
     BitSet countedDomains = new BitSet();
-    BitSet movingObjects = new BitSet();
+    BitSet movingShards = new BitSet();
     for (GroupState group : state.groups) {
       for (CandidateRecord.Builder successor : group.successors.values()) {
         movingDomains.set(successor.getMember().getDomain());
         if (!precedesHistory(successor.getPlacedMs())) {
           countedDomains.set(successor.getMember().getDomain());
-          movingObjects.set(group.object);
+          movingShards.set(group.shard);
         }
       }
     }
@@ -100,7 +100,7 @@ final class Balancer {
       int domain = state.roster.getDomainOf(source);
       if (slotCount > 0
           && !movingDomains.get(domain)
-          && tryStartMove(source, loads, movingObjects)) {
+          && tryStartMove(source, loads, movingShards)) {
         movingDomains.set(domain);
         slotCount--;
       }
@@ -117,7 +117,7 @@ final class Balancer {
     return loads;
   }
 
-  private boolean tryStartMove(int source, LoadHistory[] loads, BitSet movingObjects) {
+  private boolean tryStartMove(int source, LoadHistory[] loads, BitSet movingShards) {
     int domain = state.roster.getDomainOf(source);
     LoadHistory noLoad = new LoadHistory(state);
     List<Integer> targets =
@@ -129,11 +129,11 @@ final class Balancer {
     for (int target : targets) {
       int maxCount = countFreeCapacity(target);
       if (maxCount > 0) {
-        List<LoadHistory> bundles = listMovableBundles(loads[source], domain, movingObjects);
+        List<LoadHistory> bundles = listMovableBundles(loads[source], domain, movingShards);
         List<GroupState> groups = selectGroups(bundles, loads[source], loads[target], maxCount);
         for (GroupState group : groups) {
           viewChanges.addSuccessor(group, target);
-          movingObjects.set(group.object);
+          movingShards.set(group.shard);
         }
         return !groups.isEmpty();
       }
@@ -165,25 +165,25 @@ final class Balancer {
     }
     int maxCount =
         Math.min(Math.ceilDiv(4 * copyCount, 3 * hostCount), hostSelector.getSpareLimit(target));
-    return Math.min(MAX_OBJECTS_PER_MOVE, maxCount - state.hostLoads[target]);
+    return Math.min(MAX_SHARDS_PER_MOVE, maxCount - state.hostLoads[target]);
   }
 
-  /** A bundle moves in one domain at a time, so its objects have one successor each. */
+  /** A bundle moves in one domain at a time, so its shards have one successor each. */
   private List<LoadHistory> listMovableBundles(
-      LoadHistory source, int domain, BitSet movingObjects) {
+      LoadHistory source, int domain, BitSet movingShards) {
     Map<Integer, LoadHistory> bundles = new TreeMap<>();
     for (GroupState group : source.getGroups()) {
       bundles
-          .computeIfAbsent(state.getFirstBundledObject(group), _ -> new LoadHistory(state))
+          .computeIfAbsent(state.getFirstBundledShard(group), _ -> new LoadHistory(state))
           .addGroup(group);
     }
     for (GroupState group : source.getGroups()) {
-      if (movingObjects.get(group.object)
+      if (movingShards.get(group.shard)
           || !Moves.isMovable(state, group)
           || isRecovering(group)
           || (group.findCandidateInDomain(domain) instanceof CandidateRecord.Builder learner
               && (learner.getState() != State.SPARE || !Candidates.isComplete(learner)))) {
-        bundles.remove(state.getFirstBundledObject(group));
+        bundles.remove(state.getFirstBundledShard(group));
       }
     }
     return List.copyOf(bundles.values());

@@ -126,7 +126,7 @@ record Demand(
   }
 
   /**
-   * Members that resign together must not stop their object for the attempt of their successors.
+   * Members that resign together must not stop their shard for the attempt of their successors.
    * Substitutes have no common deadline, so a domain must not renew its wait with another host.
    */
   boolean waitsFor(GroupState group, int domain) {

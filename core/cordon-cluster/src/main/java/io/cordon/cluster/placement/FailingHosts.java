@@ -21,7 +21,7 @@ final class FailingHosts {
     return state.getActiveMs() < state.hosts.get(host).getFailureEndMs();
   }
 
-  /** After a first offence the host keeps the object, because it can repair its copy cheaply. */
+  /** After a first offence the host keeps the shard, because it can repair its copy cheaply. */
   static void recordResignation(ClusterState state, GroupState group, int domain, long replicaId) {
     if (group.penalties.containsKey(domain)) {
       recordFailure(

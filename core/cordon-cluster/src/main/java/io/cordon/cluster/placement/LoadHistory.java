@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The load of some copies in each of the last periods: the KiB that the log has ordered for their
- * objects. Correct voters have confirmed each size, so no domain can claim a load.
+ * shards. Correct voters have confirmed each size, so no domain can claim a load.
  */
 final class LoadHistory {
   static final int PERIOD_COUNT = 6;

@@ -13,17 +13,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts offences by object and domain, so that further hosts gain a domain nothing. From its
- * second offence the domain is <em>ineligible</em> for the object: it ranks after all eligible
- * domains, for a time that doubles with each offence. A slow transfer is no offence, because the
- * sources can cause it.
+ * Counts offences by shard and domain, so that further hosts gain a domain nothing. From its second
+ * offence the domain is <em>ineligible</em> for the shard: it ranks after all eligible domains, for
+ * a time that doubles with each offence. A slow transfer is no offence, because the sources can
+ * cause it.
  */
 public final class Penalties {
   /** The first offence is free, so that a lost disk or host is replaced within its domain. */
   static final int INELIGIBLE_OFFENCE_COUNT = 2;
 
   /**
-   * A domain whose members leave this many hosts in a series is ineligible for every object that it
+   * A domain whose members leave this many hosts in a series is ineligible for every shard that it
    * has no member of. Otherwise each group would spend an attempt to find that it stalls.
    */
   private static final int UNRELIABLE_HOST_COUNT = 3;

@@ -98,7 +98,7 @@ public final class PlacementReconciler {
   }
 
   /**
-   * With many objects, the groups without a change or a vacancy take turns. Those that may need an
+   * With many shards, the groups without a change or a vacancy take turns. Those that may need an
    * urgent transfer share theirs, so that the queue compares their requests.
    */
   private List<GroupState> selectGroups(boolean sweepDue) {
@@ -118,7 +118,7 @@ public final class PlacementReconciler {
           || state.changes.isPlacementChanged(group)
           || (group.placement.getUrgent() || demand.unresponsiveCount() > 0
               ? urgentTurn
-              : sweepDue && group.object % turnCount == turn)) {
+              : sweepDue && group.shard % turnCount == turn)) {
         groups.add(group);
       }
     }
@@ -137,8 +137,8 @@ public final class PlacementReconciler {
             && !Penalties.isIneligible(state, group, domain)
             && (group.findCandidateInDomain(domain) != null
                 || !findHosts(group, domain, /* lastResort= */ false).isEmpty())) {
-          return "object %d has no member in the eligible domain %d, and %d in better-ranked ones"
-              .formatted(group.object, domain, memberCount);
+          return "shard %d has no member in the eligible domain %d, and %d in better-ranked ones"
+              .formatted(group.shard, domain, memberCount);
         }
       }
     }

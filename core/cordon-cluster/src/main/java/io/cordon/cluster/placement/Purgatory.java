@@ -77,7 +77,7 @@ public final class Purgatory {
     }
   }
 
-  /** The hosts keep their members, so that one object's complaints cost no other its quorum. */
+  /** The hosts keep their members, so that one shard's complaints cost no other its quorum. */
   void convictOnComplaints() {
     BitSet hosts = findHostsWithComplaints();
     if (!hosts.isEmpty()) {
@@ -151,7 +151,7 @@ public final class Purgatory {
   /**
    * Releases the hosts whose entry has expired and whose fault has ended, and inactive hosts.
    * Doubling keeps a repeatedly convicted host behind better hosts. Where there is none it would
-   * only endanger an object, so there an entry lasts as long as a first one.
+   * only endanger a shard, so there an entry lasts as long as a first one.
    */
   public void releaseHosts() {
     boolean hostsNeeded = state.groups.stream().anyMatch(this::lacksEligibleHost);

@@ -40,13 +40,13 @@ final class TransferQueue {
      * against false progress reports, and needs an idle host so that it delays no transfer.
      */
     REDUNDANT,
-    /** A learner without which no checkpoint can settle. It evicts another object's surplus. */
+    /** A learner without which no checkpoint can settle. It evicts another shard's surplus. */
     REQUIRED_COPY,
 
-    /** A further learner of an object that has no copy to spare. */
+    /** A further learner of a shard that has no copy to spare. */
     MISSING_COPY,
     /**
-     * Any other learner of an object that lacks copies. It substitutes for one that got no transfer
+     * Any other learner of a shard that lacks copies. It substitutes for one that got no transfer
      * slot, and otherwise guards against feigned transfers, on an idle host.
      */
     ALTERNATIVE_COPY,
@@ -93,7 +93,7 @@ final class TransferQueue {
               .thenComparingInt(
                   request ->
                       request.quorumMargin() - request.group().placement.getMissedAttemptCount())
-              .thenComparingInt(request -> request.group().object));
+              .thenComparingInt(request -> request.group().shard));
 
   TransferQueue(ClusterState state, ViewChanges viewChanges, HostSelector hostSelector) {
     this.state = state;

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
-/** Adds and removes replicas, and publishes at most one new view per object and commit. */
+/** Adds and removes replicas, and publishes at most one new view per shard and commit. */
 public final class ViewChanges {
   public static final int MAX_FORMER_MEMBERS = 2 * Limits.MAX_REPLICA_COUNT;
 
@@ -35,7 +35,7 @@ public final class ViewChanges {
     this.state = state;
   }
 
-  /** Removes the members and candidates of all objects that are on the matching hosts. */
+  /** Removes the members and candidates of all shards that are on the matching hosts. */
   public void removeReplicas(IntPredicate hostFilter, Cause cause) {
     for (GroupState group : state.groups) {
       removeMembers(group, member -> hostFilter.test(member.host), cause);
@@ -60,7 +60,7 @@ public final class ViewChanges {
 
   public void removeResignedReplicas() {
     for (long replicaId : state.changes.resignedReplicaIds) {
-      GroupState group = state.groups.get(ReplicaIds.getObject(replicaId));
+      GroupState group = state.groups.get(ReplicaIds.getShard(replicaId));
       removeMembers(group, member -> member.id == replicaId, Cause.CAUSE_RESIGNED);
       cancelOffenders(group, Set.of(replicaId), /* offenceCount= */ 1);
     }
@@ -133,7 +133,7 @@ public final class ViewChanges {
     group.placement.setLastSerial(group.placement.getLastSerial() + 1);
     Member member =
         Member.newBuilder()
-            .setReplicaId(ReplicaIds.createReplicaId(group.object, group.placement.getLastSerial()))
+            .setReplicaId(ReplicaIds.createReplicaId(group.shard, group.placement.getLastSerial()))
             .setHost(host)
             .setDomain(state.roster.getDomainOf(host))
             .build();
@@ -201,8 +201,8 @@ public final class ViewChanges {
     Member member = candidate.getMember();
     checkInvariant(
         group.findMemberInDomain(member.getDomain()) == null,
-        "object %d already has a member in domain %d",
-        group.object,
+        "shard %d already has a member in domain %d",
+        group.shard,
         member.getDomain());
     checkInvariant(
         !state.hosts.get(member.getHost()).hasPurgatory(),
@@ -239,7 +239,7 @@ public final class ViewChanges {
 
   void publishViews() {
     state.changes.viewChanges.forEach(
-        (object, removals) -> publishView(state.groups.get(object), removals));
+        (shard, removals) -> publishView(state.groups.get(shard), removals));
   }
 
   /** Forgets the views that a client can no longer accept. */
@@ -260,8 +260,8 @@ public final class ViewChanges {
             Math.max(previous.getReplicaCount(), group.members.size()));
     checkInvariant(
         group.members.size() <= replicaCount,
-        "object %d has more than %d members",
-        group.object,
+        "shard %d has more than %d members",
+        group.shard,
         replicaCount);
     if (replicaCount < previous.getReplicaCount()
         && state.isEnabled(ProtocolFeature.VIEW_CHANGE_DETAILS)) {
@@ -269,9 +269,10 @@ public final class ViewChanges {
     }
     View.Builder view =
         View.newBuilder()
-            .setObject(group.object)
+            .setShard(group.shard)
             .setNumber(Math.max(previous.getNumber() + 1, state.progress.getRestartView()))
             .setReplicaCount(replicaCount)
+            .addAllObjectRanges(group.chain.getObjectRanges())
             .setStartTimeMs(state.getLogTimeMs());
     group.members.forEach(member -> view.addMembers(member.member));
     group.setViews(
@@ -304,7 +305,7 @@ public final class ViewChanges {
         ManagementRecord.newBuilder()
             .setCandidateChange(
                 CandidateChange.newBuilder()
-                    .setObject(group.object)
+                    .setShard(group.shard)
                     .setCandidate(candidate)
                     .setCancelled(cancelled)));
   }

@@ -1,2 +1,2 @@
-/** Decides which hosts hold each object. See docs/placement.md. */
+/** Decides which hosts hold each shard. See docs/placement.md. */
 package io.cordon.cluster.placement;

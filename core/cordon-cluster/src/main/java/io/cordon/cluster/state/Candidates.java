@@ -33,7 +33,7 @@ public final class Candidates {
     return candidate.getState() == State.AWAITED || candidate.getState() == State.ACTIVATED;
   }
 
-  /** Records a valid join, by which the candidate claims to have the object's state. */
+  /** Records a valid join, by which the candidate claims to have the shard's state. */
   public static void recordJoin(
       ClusterState state, GroupState group, CandidateRecord.Builder candidate) {
     candidate.setLoaded(true);
@@ -90,7 +90,7 @@ public final class Candidates {
           ManagementRecord.newBuilder()
               .setLearnerChange(
                   LearnerChange.newBuilder()
-                      .setObject(group.object)
+                      .setShard(group.shard)
                       .setLearner(candidate.getMember())
                       .setComplete(!hadCurrentCopy)));
     }

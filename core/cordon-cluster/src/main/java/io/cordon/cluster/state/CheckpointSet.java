@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One object's certified checkpoints, and the heights whose reports are still being collected. */
+/** One shard's certified checkpoints, and the heights whose reports are still being collected. */
 public final class CheckpointSet {
   /** Allows for a slow log, and bounds the heights that a proof from a join must cover. */
   private static final int MAX_JOINABLE_CHECKPOINTS = 6;

@@ -101,8 +101,8 @@ public final class ClusterState {
             .addConfigs(cluster.getInitialConfig());
     long learnerDeadlineMs = new Timeouts(genesis.getParameters()).candidateLifetimeMs;
     for (View view : placement.getInitialViews()) {
-      ByteString orderHash = cluster.computeInitialOrderHash(view.getObject());
-      List<Member> learners = placement.getInitialLearners(view.getObject());
+      ByteString orderHash = cluster.computeInitialOrderHash(view.getShard());
+      List<Member> learners = placement.getInitialLearners(view.getShard());
       GroupRecord.Builder group = state.addGroupsBuilder();
       for (Member learner : learners) {
         group.addCandidatesBuilder().setMember(learner).setDeadlineMs(learnerDeadlineMs);
@@ -113,11 +113,17 @@ public final class ClusterState {
           .setLastSerial((long) view.getMembersCount() + learners.size());
       group.getViewsBuilder().addViews(view);
       group.getChainBuilder().setFirstHeight(1).setPreviousOrderHash(orderHash);
+      if (cluster.hasObjectDirectories()) {
+        group
+            .getChainBuilder()
+            .addOwnershipsBuilder()
+            .addAllObjectRanges(view.getObjectRangesList());
+      }
       group
           .addCheckpointsBuilder()
           .getCheckpointBuilder()
           .setOrderHash(orderHash)
-          .setStateRoot(genesis.getObjects(view.getObject()).getInitialStateRoot());
+          .setStateRoot(cluster.getInitialShards().get(view.getShard()).stateRoot());
       for (int i = 0; i < view.getMembersCount(); i++) {
         group.addMembersBuilder().setMember(view.getMembers(i)).setVoterBit(i);
       }
@@ -167,7 +173,7 @@ public final class ClusterState {
         : roster.getMaxFaulty() + 1;
   }
 
-  /** Returns whether the hosts' capacity suffices for f + 2 copies of every object. */
+  /** Returns whether the hosts' capacity suffices for f + 2 copies of every shard. */
   boolean hasCopyCapacity() {
     return requiredHolderCount > 0;
   }
@@ -178,15 +184,15 @@ public final class ClusterState {
     }
   }
 
-  /** Returns the same index for all objects that are bundled with the group's. */
-  public int getFirstBundledObject(GroupState group) {
-    return placement.listBundledObjects(group.object).getFirst();
+  /** Returns the same index for all shards that are bundled with the group's. */
+  public int getFirstBundledShard(GroupState group) {
+    return placement.listBundledShards(group.shard).getFirst();
   }
 
-  /** Returns whether {@code host} has a replica of an object that is bundled with the group's. */
+  /** Returns whether {@code host} has a replica of a shard that is bundled with the group's. */
   public boolean hasBundledReplica(GroupState group, int host) {
     int domain = roster.getDomainOf(host);
-    return placement.listBundledObjects(group.object).stream()
+    return placement.listBundledShards(group.shard).stream()
         .map(groups::get)
         .anyMatch(
             other ->
@@ -220,12 +226,19 @@ public final class ClusterState {
     return progress.getLogTimeMs();
   }
 
-  public @Nullable GroupState findGroup(int object) {
-    return cluster.isKnownObject(object) ? groups.get(object) : null;
+  public @Nullable GroupState findGroup(int shard) {
+    return shard >= 0 && shard < groups.size() ? groups.get(shard) : null;
+  }
+
+  public GroupState getGroupOfObject(int object) {
+    return groups.stream()
+        .filter(group -> group.getObjects().contains(object))
+        .findFirst()
+        .orElseThrow();
   }
 
   public @Nullable GroupState findGroupOfReplica(long replicaId) {
-    return findGroup(ReplicaIds.getObject(replicaId));
+    return findGroup(ReplicaIds.getShard(replicaId));
   }
 
   /** Returns whether {@code host} is an active host of {@code domain}. */
@@ -261,7 +274,7 @@ public final class ClusterState {
     }
     for (GroupState group : groups) {
       if (group.getRanking().size() != roster.getDomainCount()) {
-        group.setRanking(placement.computeRanking(group.object, roster.getDomainCount()));
+        group.setRanking(placement.computeRanking(group.shard, roster.getDomainCount()));
       }
     }
   }
@@ -318,7 +331,7 @@ public final class ClusterState {
             .setTimeUnconfirmed(progress.getTimeUnconfirmed())
             .setRestartView(progress.getRestartView())
             .addAllDowntimes(progress.getDowntimesList())
-            .addAllFrozenObjects(operators.getFrozenObjectsList())
+            .addAllFrozenShards(operators.getFrozenShardsList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

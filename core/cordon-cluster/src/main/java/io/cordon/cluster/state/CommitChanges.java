@@ -17,15 +17,15 @@ public final class CommitChanges {
   public final List<ManagementRecord> records = new ArrayList<>();
   public final List<AcceptedRecord> acceptedRecords = new ArrayList<>();
 
-  /** By object, the members removed from each group whose view has changed. */
+  /** By shard, the members removed from each group whose view has changed. */
   public final TreeMap<Integer, List<Removal>> viewChanges = new TreeMap<>();
 
   // Sanctions wait for the last block of the commit, so all its entries are ordered in one view.
   public final TreeSet<Integer> downHosts = new TreeSet<>();
   public final TreeSet<Integer> equivocatingDomains = new TreeSet<>();
   public final TreeSet<Long> resignedReplicaIds = new TreeSet<>();
-  public final TreeMap<Integer, Long> lostHeightsByObject = new TreeMap<>();
-  public final TreeSet<Integer> refutedObjects = new TreeSet<>();
+  public final TreeMap<Integer, Long> lostHeightsByShard = new TreeMap<>();
+  public final TreeSet<Integer> refutedShards = new TreeSet<>();
 
   public boolean accusationsChanged;
   public boolean globalStateChanged;
@@ -35,18 +35,18 @@ public final class CommitChanges {
   private final BitSet changedGroups = new BitSet();
 
   public GroupUpdate.Builder getGroupUpdate(GroupState group) {
-    return groupUpdates.computeIfAbsent(group.object, _ -> GroupUpdate.newBuilder());
+    return groupUpdates.computeIfAbsent(group.shard, _ -> GroupUpdate.newBuilder());
   }
 
   public void markGroupChanged(GroupState group) {
     getGroupUpdate(group);
-    changedGroups.set(group.object);
+    changedGroups.set(group.shard);
   }
 
   /** Sends the group to every host, and not only to those with one of its replicas. */
   public void markCopiesChanged(GroupState group) {
     getGroupUpdate(group).setPlacementChanged(true);
-    changedGroups.set(group.object);
+    changedGroups.set(group.shard);
   }
 
   public void markPlacementChanged(GroupState group) {
@@ -57,11 +57,11 @@ public final class CommitChanges {
   /** Returns the mutable list of the removals in this commit's view change. */
   public List<Removal> markViewChanged(GroupState group) {
     markPlacementChanged(group);
-    return viewChanges.computeIfAbsent(group.object, _ -> new ArrayList<>());
+    return viewChanges.computeIfAbsent(group.shard, _ -> new ArrayList<>());
   }
 
   public boolean isPlacementChanged(GroupState group) {
-    return changedGroups.get(group.object) && getGroupUpdate(group).getPlacementChanged();
+    return changedGroups.get(group.shard) && getGroupUpdate(group).getPlacementChanged();
   }
 
   public void markGlobalStateChanged() {
@@ -71,9 +71,9 @@ public final class CommitChanges {
 
   public void addGroupUpdates(List<GroupState> groups, Roster roster) {
     groupUpdates.forEach(
-        (object, groupUpdate) -> {
-          GroupState group = groups.get(object);
-          if (changedGroups.get(object)) {
+        (shard, groupUpdate) -> {
+          GroupState group = groups.get(shard);
+          if (changedGroups.get(shard)) {
             groupUpdate.setGroup(group.buildGroup(roster));
           }
           update.addGroups(groupUpdate.setHead(group.chain.getHead()));

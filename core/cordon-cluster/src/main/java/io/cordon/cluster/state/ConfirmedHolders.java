@@ -5,7 +5,7 @@ import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 
 /**
- * Stops the ordering of requests for an object whose state f domains could delete.
+ * Stops the ordering of requests for a shard whose state f domains could delete.
  *
  * <p>A group's {@code confirmed_holder_count} is a lower bound on the domains that can rebuild
  * every write. Ordering and settling preserve it: a batch needs f + 2 domains, and a retired copy
@@ -16,7 +16,7 @@ import io.cordon.protocol.Roster;
 public final class ConfirmedHolders {
   private ConfirmedHolders() {}
 
-  /** An empty initial state needs no holder, because the stored batches rebuild the object. */
+  /** An empty initial state needs no holder, because the stored batches rebuild the shard. */
   public static void recordGenesis(ClusterState state) {
     if (state.isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)) {
       for (GroupState group : state.groups) {
@@ -67,22 +67,22 @@ public final class ConfirmedHolders {
     }
   }
 
-  /** Operators accept the loss of the object, until it has both f + 1 holders and the capacity. */
-  public static void recordWaiver(ClusterState state, int object) {
+  /** Operators accept the loss of the shard, until it has both f + 1 holders and the capacity. */
+  public static void recordWaiver(ClusterState state, int shard) {
     if (state.isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)
-        && state.findGroup(object) instanceof GroupState group) {
+        && state.findGroup(shard) instanceof GroupState group) {
       group.placement.setHoldersWaived(true);
       updateGroup(state, group);
     }
   }
 
-  /** Returns whether the object waits for holders of a height that no checkpoint covers. */
+  /** Returns whether the shard waits for holders of a height that no checkpoint covers. */
   public static boolean needsCheckpoint(GroupState group) {
     return group.placement.getLacksHolders()
         && group.placement.getHolderHeight() > group.chain.lastCheckpointHeight;
   }
 
-  /** Counts the holders that have reported since, and publishes whether the object lacks any. */
+  /** Counts the holders that have reported since, and publishes whether the shard lacks any. */
   public static void updateGroup(ClusterState state, GroupState group) {
     if (!state.isEnabled(ProtocolFeature.CONFIRMED_HOLDERS)) {
       return;

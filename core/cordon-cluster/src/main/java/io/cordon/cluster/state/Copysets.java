@@ -2,9 +2,9 @@ package io.cordon.cluster.state;
 
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
-import io.cordon.protocol.proto.ObjectSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,15 +16,15 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Sets of hosts, each of which starts with all copies of several objects. Those objects share
- * frames, syncs and header signatures. Object i is in copyset i modulo the count.
+ * Sets of hosts, each of which starts with all copies of several shards. Those shards share frames,
+ * syncs and header signatures. Shard i is in copyset i modulo the count.
  */
 final class Copysets {
   static final Copysets NONE = new Copysets(List.of());
 
   /**
    * With fewer member ranks for each domain, some domains would have most members. Such a cluster
-   * has so few hosts that any two share objects anyway.
+   * has so few hosts that any two share shards anyway.
    */
   private static final double MIN_MEMBER_RANKS_PER_DOMAIN = 1.75;
 
@@ -36,7 +36,7 @@ final class Copysets {
   }
 
   /**
-   * Returns as many copysets as put each host into one, or none if the objects differ in their size
+   * Returns as many copysets as put each host into one, or none if the shards differ in their size
    * or pins. With fewer than f + 2 copies there are none either: replacements then need transfers,
    * whose sources must be scattered.
    *
@@ -44,30 +44,31 @@ final class Copysets {
    */
   static Copysets createCopysets(
       Genesis genesis, Roster roster, IntFunction<List<Integer>> shuffler) {
-    ObjectSpec spec = genesis.getObjects(0);
-    int copyCount = Copies.getCopyCount(genesis.getParameters(), roster, spec.getReplicaCount());
+    List<InitialShard> shards = InitialShard.listShards(genesis);
+    InitialShard spec = shards.getFirst();
+    int copyCount = Copies.getCopyCount(genesis.getParameters(), roster, spec.replicaCount());
     long hostCount =
         IntStream.range(0, roster.getHostCount())
             .filter(
                 host -> roster.isActiveHost(host) && !Placement.isDedicatedStandby(roster, host))
             .count();
-    long copysetCount = Math.min(genesis.getObjectsCount(), hostCount / copyCount);
-    if (copysetCount == genesis.getObjectsCount()
+    long copysetCount = Math.min(shards.size(), hostCount / copyCount);
+    if (copysetCount == shards.size()
         || copyCount < Endorsements.getRequiredDomainCount(roster)
-        || copysetCount * spec.getReplicaCount()
+        || copysetCount * spec.replicaCount()
             < MIN_MEMBER_RANKS_PER_DOMAIN * roster.getActiveDomains().size()
-        || genesis.getObjectsList().stream()
+        || shards.stream()
             .anyMatch(
                 other ->
-                    other.getReplicaCount() != spec.getReplicaCount()
-                        || !other.getPinnedDomainsList().equals(spec.getPinnedDomainsList()))) {
+                    other.replicaCount() != spec.replicaCount()
+                        || !other.pinnedDomains().equals(spec.pinnedDomains()))) {
       return NONE;
     }
     int[] copyLoads = new int[roster.getDomainCount()];
     int[] memberLoads = new int[roster.getDomainCount()];
     int[] hostLoads = new int[roster.getHostCount()];
     Comparator<Integer> pinnedFirst =
-        Comparator.comparing(spec.getPinnedDomainsList()::indexOf, Integer::compareUnsigned);
+        Comparator.comparing(spec.pinnedDomains()::indexOf, Integer::compareUnsigned);
     List<Map<Integer, Integer>> copysets = new ArrayList<>();
     while (copysets.size() < copysetCount) {
       List<Integer> domains =
@@ -77,17 +78,16 @@ final class Copysets {
               .limit(copyCount)
               .sorted(pinnedFirst.thenComparingInt(domain -> memberLoads[domain]))
               .toList();
-      int objectCount =
-          (int) Math.ceilDiv(genesis.getObjectsCount() - copysets.size(), copysetCount);
+      int shardCount = (int) Math.ceilDiv(shards.size() - copysets.size(), copysetCount);
       Map<Integer, Integer> hosts = new LinkedHashMap<>();
       for (int domain : domains) {
-        memberLoads[domain] += hosts.size() < spec.getReplicaCount() ? 1 : 0;
+        memberLoads[domain] += hosts.size() < spec.replicaCount() ? 1 : 0;
         copyLoads[domain]++;
         int host =
             Collections.min(
                 roster.getActiveHosts(domain),
                 Placement.createHostOrder(roster, domain, hostLoads));
-        hostLoads[host] += objectCount;
+        hostLoads[host] += shardCount;
         hosts.put(domain, host);
       }
       copysets.add(hosts);
@@ -95,16 +95,16 @@ final class Copysets {
     return new Copysets(copysets);
   }
 
-  /** Returns the domains of the object's copyset in order of rank, or none. */
-  List<Integer> listDomains(int object) {
-    return List.copyOf(getHosts(object).keySet());
+  /** Returns the domains of the shard's copyset in order of rank, or none. */
+  List<Integer> listDomains(int shard) {
+    return List.copyOf(getHosts(shard).keySet());
   }
 
-  Optional<Integer> findHost(int object, int domain) {
-    return Optional.ofNullable(getHosts(object).get(domain));
+  Optional<Integer> findHost(int shard, int domain) {
+    return Optional.ofNullable(getHosts(shard).get(domain));
   }
 
-  private Map<Integer, Integer> getHosts(int object) {
-    return hostsByDomain.isEmpty() ? Map.of() : hostsByDomain.get(object % hostsByDomain.size());
+  private Map<Integer, Integer> getHosts(int shard) {
+    return hostsByDomain.isEmpty() ? Map.of() : hostsByDomain.get(shard % hostsByDomain.size());
   }
 }

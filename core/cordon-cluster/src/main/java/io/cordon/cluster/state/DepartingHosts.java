@@ -8,7 +8,7 @@ import java.util.List;
  * until f + 2 domains store every write without them.
  *
  * <pre>
- * UNAFFECTED -> AWAITING_COPIES     the change is verified, and does not allow the object's loss
+ * UNAFFECTED -> AWAITING_COPIES     the change is verified, and does not allow the shard's loss
  * AWAITING_COPIES -> FENCED         f + 2 other hosts hold the settled checkpoint and the last
  *                                   batch that ended a fence
  * FENCED -> READY                   f + 2 other hosts hold the height at which the fence began
@@ -17,8 +17,8 @@ import java.util.List;
  * </pre>
  *
  * <p>From {@code FENCED} on, these hosts count toward neither a batch's holders nor a settling. So
- * {@code READY} holds for each later write. An object without enough other copies is not fenced,
- * and keeps ordering. A holder can fail after its report, so a fence that has blocked the order for
+ * {@code READY} holds for each later write. A shard without enough other copies is not fenced, and
+ * keeps ordering. A holder can fail after its report, so a fence that has blocked the order for
  * {@code maxLagMs} is suspended.
  */
 public final class DepartingHosts {

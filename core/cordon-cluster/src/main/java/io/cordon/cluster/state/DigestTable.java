@@ -11,7 +11,7 @@ import java.util.Arrays;
 /**
  * A list of rows, each a digest and a fixed number of {@code long} fields, in one array.
  *
- * <p>A commit visits every object once, with cold processor caches, so its cost is the number of
+ * <p>A commit visits every shard once, with cold processor caches, so its cost is the number of
  * dependent memory accesses. A lookup here scans adjacent hashes, a snapshot reads one array, and
  * the collector has no rows to copy. See journal/round-cost.md.
  */

@@ -10,14 +10,15 @@ import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.PlacementRecord;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
-import io.cordon.protocol.proto.ObjectViews;
 import io.cordon.protocol.proto.RedundancyLoss;
+import io.cordon.protocol.proto.ShardLearners;
+import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,11 +31,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of one object. */
+/** The replicated state of one shard. */
 public final class GroupState {
   private static final int NO_HOST = -1;
 
-  public final int object;
+  public final int shard;
   public final PlacementRecord.Builder placement;
 
   /** Differs from the current view only within a commit, until {@code ViewChanges} publishes it. */
@@ -58,7 +59,7 @@ public final class GroupState {
   public final CheckpointSet checkpoints;
 
   /** The views that were current within the view window; the last is current. */
-  private ObjectViews views;
+  private ShardViews views;
 
   // Those of the current view, which every commit reads.
   private int quorum;
@@ -72,8 +73,8 @@ public final class GroupState {
   private List<Integer> ranking = List.of();
   private int[] ranks = new int[0];
 
-  GroupState(int object, GroupRecord record, ConfigHistory configs) {
-    this.object = object;
+  GroupState(int shard, GroupRecord record, ConfigHistory configs) {
+    this.shard = shard;
     placement = record.getPlacement().toBuilder();
     setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
@@ -85,7 +86,7 @@ public final class GroupState {
     formerLearners = new ArrayList<>(record.getFormerLearnersList());
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
-    chain = new OrderChain(object, record.getChain(), configs);
+    chain = new OrderChain(shard, record.getChain(), configs);
     tallies = new VoteTallies(record);
     checkpoints = new CheckpointSet(record);
   }
@@ -123,11 +124,11 @@ public final class GroupState {
         + checkpoints.pending.size();
   }
 
-  public ObjectViews getViews() {
+  public ShardViews getViews() {
     return views;
   }
 
-  public void setViews(ObjectViews newViews) {
+  public void setViews(ShardViews newViews) {
     views = newViews;
     quorum = Views.getQuorum(getView());
     viewNumber = getView().getNumber();
@@ -139,6 +140,10 @@ public final class GroupState {
 
   public View getView() {
     return views.getViews(views.getViewsCount() - 1);
+  }
+
+  public ObjectSet getObjects() {
+    return ObjectSet.decodeRanges(shard, chain.getObjectRanges());
   }
 
   public int getQuorum() {
@@ -243,8 +248,8 @@ public final class GroupState {
     extendArrays(domain + 1);
     checkInvariant(
         candidatesByDomain[domain] == null,
-        "object %d already has a candidate in domain %d",
-        object,
+        "shard %d already has a candidate in domain %d",
+        shard,
         domain);
     mutableCandidates.add(candidate);
     candidatesByDomain[domain] = candidate;
@@ -283,9 +288,9 @@ public final class GroupState {
         : placement.getRedundancyLoss();
   }
 
-  ObjectLearners buildLearners(boolean withTargets) {
-    ObjectLearners.Builder learners =
-        ObjectLearners.newBuilder().setLacksHolders(placement.getLacksHolders());
+  ShardLearners buildLearners(boolean withTargets) {
+    ShardLearners.Builder learners =
+        ShardLearners.newBuilder().setLacksHolders(placement.getLacksHolders());
     if (withTargets) {
       successors.values().forEach(other -> learners.addSuccessorHosts(other.getMember().getHost()));
       if (placement.getTargetCount() != getView().getReplicaCount()) {

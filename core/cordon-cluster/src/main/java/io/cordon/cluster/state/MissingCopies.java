@@ -6,36 +6,36 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/** Finds the objects that lack complete copies, and have a host on which the log can build one. */
+/** Finds the shards that lack complete copies, and have a host on which the log can build one. */
 public record MissingCopies(
     Parameters parameters, Roster roster, GlobalState globalState, List<View> views) {
   /**
    * Returns nothing if no copy is left to wait for.
    *
-   * @param rankings maps an object to its domains, best first
+   * @param rankings maps a shard to its domains, best first
    */
   public List<String> listBlockers(IntFunction<List<Integer>> rankings) {
     List<View> incompleteViews = listIncompleteViews(findUnavailableHosts(), rankings);
     return incompleteViews.isEmpty()
         ? List.of()
         : List.of(
-            "%d objects, such as object %d, wait for learners to be rebuilt"
-                .formatted(incompleteViews.size(), incompleteViews.getFirst().getObject()));
+            "%d shards, such as shard %d, wait for learners to be rebuilt"
+                .formatted(incompleteViews.size(), incompleteViews.getFirst().getShard()));
   }
 
   /**
-   * Returns the views of the objects that wait for a copy. {@code returningHost} counts as
+   * Returns the views of the shards that wait for a copy. {@code returningHost} counts as
    * available, because its purgatory or drain will end.
    *
-   * @param rankings maps an object to its domains, best first
+   * @param rankings maps a shard to its domains, best first
    */
   public List<View> listIncompleteViews(int returningHost, IntFunction<List<Integer>> rankings) {
     BitSet unavailableHosts = findUnavailableHosts();
@@ -54,8 +54,8 @@ public record MissingCopies(
   }
 
   public String describeCopies(View view) {
-    return "object %d has only %d of %d complete copies"
-        .formatted(view.getObject(), listHolderHosts(view).size(), getCopyCount(view));
+    return "shard %d has only %d of %d complete copies"
+        .formatted(view.getShard(), listHolderHosts(view).size(), getCopyCount(view));
   }
 
   private List<View> listIncompleteViews(
@@ -89,7 +89,7 @@ public record MissingCopies(
    */
   private boolean awaitsOnlyDisplacement(
       View view, BitSet freeDomains, int[] loads, IntFunction<List<Integer>> rankings) {
-    ObjectLearners learners = getLearners(view);
+    ShardLearners learners = getLearners(view);
     List<Integer> memberHosts = view.getMembersList().stream().map(Member::getHost).toList();
     if (!freeDomains.isEmpty()
         || memberHosts.size() < Math.max(view.getReplicaCount(), learners.getTargetReplicaCount())
@@ -98,7 +98,7 @@ public record MissingCopies(
             .anyMatch(host -> loads[host] < roster.getHost(host).getCapacity())) {
       return false;
     }
-    List<Integer> ranking = rankings.apply(view.getObject());
+    List<Integer> ranking = rankings.apply(view.getShard());
     return findWorstRank(learners.getIncompleteHostsList(), ranking)
         < findWorstRank(memberHosts, ranking);
   }
@@ -146,7 +146,7 @@ public record MissingCopies(
         .toList();
   }
 
-  private ObjectLearners getLearners(View view) {
-    return Views.getLearners(globalState, view.getObject());
+  private ShardLearners getLearners(View view) {
+    return Views.getLearners(globalState, view.getShard());
   }
 }

@@ -9,11 +9,12 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderHead;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An object's order head and its recent heights. */
+/** A shard's order head and its recent heights. */
 public final class OrderChain {
   /** Heights start at 1. */
   public static final long NO_HEIGHT = 0;
@@ -53,19 +54,27 @@ public final class OrderChain {
   /** The last height that was ordered under each configuration version. */
   public final TreeMap<Long, Long> lastHeightByConfig = new TreeMap<>();
 
-  private final int object;
+  private final int shard;
   private final ConfigHistory configs;
   private final DigestTable rows = new DigestTable(PREVIOUS_ORDER_HASH + 4);
   private final TreeMap<Long, ByteString> markedDigestsByHeight = new TreeMap<>();
+
+  /** The entries' {@code object_ranges}, by the first height that has them. */
+  private final TreeMap<Long, List<Integer>> objectRangesByHeight = new TreeMap<>();
+
   private long height;
   private long settledHeight;
   private ByteString orderHash;
 
-  OrderChain(int object, ChainRecord record, ConfigHistory configs) {
-    this.object = object;
+  OrderChain(int shard, ChainRecord record, ConfigHistory configs) {
+    this.shard = shard;
     this.configs = configs;
     height = record.getFirstHeight() - 1;
     orderHash = record.getPreviousOrderHash();
+    record
+        .getOwnershipsList()
+        .forEach(
+            item -> objectRangesByHeight.put(item.getFirstHeight(), item.getObjectRangesList()));
     Iterator<ByteString> markedDigests = record.getMarkedHeaderDigestsList().iterator();
     DigestTable stored = DigestTable.decodeRows(record.getEntries(), PREVIOUS_ORDER_HASH);
     for (int row = 0; row < stored.getRowCount(); row++) {
@@ -101,6 +110,9 @@ public final class OrderChain {
         (version, lastHeight) ->
             record.addConfigUses(
                 ConfigUse.newBuilder().setVersion(version).setLastHeight(lastHeight)));
+    objectRangesByHeight.forEach(
+        (firstHeight, ranges) ->
+            record.addOwnershipsBuilder().setFirstHeight(firstHeight).addAllObjectRanges(ranges));
     return record.build();
   }
 
@@ -114,18 +126,19 @@ public final class OrderChain {
   }
 
   public OrderHead getHead() {
-    return OrderHead.newBuilder()
-        .setObject(object)
-        .setHeight(height)
-        .setOrderHash(orderHash)
-        .build();
+    return OrderHead.newBuilder().setShard(shard).setHeight(height).setOrderHash(orderHash).build();
   }
 
   /** Links {@code entry}, which it modifies, to the head and makes it the head. */
   public OrderEntry appendEntry(OrderEntry.Builder entry, long configVersion, long voterMask) {
     height++;
     OrderEntry linked =
-        entry.setObject(object).setHeight(height).setPreviousOrderHash(orderHash).build();
+        entry
+            .setShard(shard)
+            .setHeight(height)
+            .setPreviousOrderHash(orderHash)
+            .addAllObjectRanges(getObjectRanges(height))
+            .build();
     int row = rows.addRow(PackedDigest.fromByteString(linked.getBatchDigest()));
     rows.setField(row, VOTER_MASK, voterMask);
     rows.setField(
@@ -182,7 +195,7 @@ public final class OrderChain {
   public boolean needsBatch(OrderedBatch batch) {
     return !batch
             .getBatchDigest()
-            .equals(MessageDigests.hashBatch(Batch.newBuilder().setObject(object).build()))
+            .equals(MessageDigests.hashBatch(Batch.newBuilder().setShard(shard).build()))
         && streamRowsAbove(batch.height)
             .noneMatch(row -> rows.getField(row, ABANDONED_HEIGHT) == batch.height);
   }
@@ -213,6 +226,24 @@ public final class OrderChain {
   public void discardBatchesUpTo(long lastHeight) {
     rows.removeFirstRows(countBatchesUpTo(lastHeight));
     markedDigestsByHeight.headMap(getFirstHeight()).clear();
+    if (objectRangesByHeight.size() > 1) {
+      objectRangesByHeight.headMap(objectRangesByHeight.floorKey(getFirstHeight())).clear();
+    }
+  }
+
+  /** Returns the {@code object_ranges} of the next entry. */
+  public List<Integer> getObjectRanges() {
+    return getObjectRanges(height + 1);
+  }
+
+  /** Sets the {@code object_ranges} of all later entries. */
+  public void setObjectRanges(List<Integer> objectRanges) {
+    objectRangesByHeight.put(height + 1, objectRanges);
+  }
+
+  private List<Integer> getObjectRanges(long entryHeight) {
+    Map.Entry<Long, List<Integer>> ranges = objectRangesByHeight.floorEntry(entryHeight);
+    return ranges == null ? List.of() : ranges.getValue();
   }
 
   private IntStream streamRowsAbove(long floorHeight) {
@@ -226,8 +257,9 @@ public final class OrderChain {
   private OrderEntry readEntry(int row) {
     long rowHeight = getFirstHeight() + row;
     return readUnlinkedEntry(rows, row)
-        .setObject(object)
+        .setShard(shard)
         .setHeight(rowHeight)
+        .addAllObjectRanges(getObjectRanges(rowHeight))
         .setPreviousOrderHash(getPreviousOrderHash(row))
         .setMarkedHeaderDigest(markedDigestsByHeight.getOrDefault(rowHeight, ByteString.EMPTY))
         .build();

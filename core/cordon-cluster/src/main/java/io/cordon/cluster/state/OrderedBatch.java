@@ -3,7 +3,7 @@ package io.cordon.cluster.state;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.proto.OrderEntry;
 
-/** A copy of a recent height of an object, taken from its {@link OrderChain}. */
+/** A copy of a recent height of a shard, taken from its {@link OrderChain}. */
 public final class OrderedBatch {
   public final long height;
   public final long view;

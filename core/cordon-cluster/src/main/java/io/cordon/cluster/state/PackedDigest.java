@@ -8,7 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** A digest as four big-endian words, which compare without a reference to another object. */
+/** A digest as four big-endian words, which compare without a reference to another shard. */
 public record PackedDigest(long word0, long word1, long word2, long word3) {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

@@ -1,6 +1,7 @@
 package io.cordon.cluster.state;
 
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
@@ -11,7 +12,6 @@ import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.ViewChange;
 import java.util.ArrayList;
@@ -26,23 +26,25 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Every object's ranking of domains and its initial view, as a function of the genesis alone. */
+/** Every shard's ranking of domains and its initial view, as a function of the genesis alone. */
 public final class Placement {
   private static final int MIN_HOSTS_PER_DEDICATED_STANDBY = 3;
 
   private final Genesis genesis;
+  private final List<InitialShard> shards;
   private final Roster roster;
   private final int[] hostLoads;
   private final int[] domainLoads;
   private final List<List<Integer>> leadingDomains = new ArrayList<>();
   private final List<View> initialViews = new ArrayList<>();
   private final List<List<Member>> initialLearners = new ArrayList<>();
-  private final List<List<Integer>> bundledObjects = new ArrayList<>();
+  private final List<List<Integer>> bundledShards = new ArrayList<>();
   private final boolean hasLearners;
   private final Copysets copysets;
 
   private Placement(Genesis genesis) {
     this.genesis = genesis;
+    this.shards = InitialShard.listShards(genesis);
     this.roster = new Roster(genesis.getMembership());
     this.hostLoads = new int[roster.getHostCount()];
     this.domainLoads = new int[roster.getDomainCount()];
@@ -55,7 +57,7 @@ public final class Placement {
   }
 
   /**
-   * Places every object, on its pinned domains and then on the least loaded ones.
+   * Places every shard, on its pinned domains and then on the least loaded ones.
    *
    * @param genesis accepted by {@code GenesisValidator}, except possibly for its capacity
    * @throws InvalidMessageException if the hosts' capacity is too small
@@ -63,16 +65,18 @@ public final class Placement {
   public static Placement createPlacement(Genesis genesis) throws InvalidMessageException {
     Placement placement = new Placement(genesis);
     List<View.Builder> views = new ArrayList<>();
-    // Pinned replicas come first, so that other objects cannot use up the capacity that they need.
-    for (ObjectSpec spec : genesis.getObjectsList()) {
+    // Pinned replicas come first, so that other shards cannot use up the capacity that they need.
+    for (InitialShard spec : placement.shards) {
       View.Builder view =
-          View.newBuilder().setObject(views.size()).setReplicaCount(spec.getReplicaCount());
-      for (int domain : spec.getPinnedDomainsList()) {
-        if (view.getMembersCount() < spec.getReplicaCount()
-            && !placement.tryAddMember(view, domain)) {
+          View.newBuilder()
+              .setShard(views.size())
+              .setReplicaCount(spec.replicaCount())
+              .addAllObjectRanges(spec.objectRanges());
+      for (int domain : spec.pinnedDomains()) {
+        if (view.getMembersCount() < spec.replicaCount() && !placement.tryAddMember(view, domain)) {
           throw new InvalidMessageException(
-              "pinned domain %s has no capacity for object %d",
-              placement.roster.getDomain(domain).getName(), view.getObject());
+              "pinned domain %s has no capacity for shard %d",
+              placement.roster.getDomain(domain).getName(), view.getShard());
         }
       }
       views.add(view);
@@ -82,7 +86,7 @@ public final class Placement {
     }
     placement.rankLearnerDomains();
     placement.initialViews.forEach(placement::placeLearners);
-    placement.groupBundledObjects();
+    placement.groupBundledShards();
     return placement;
   }
 
@@ -97,31 +101,31 @@ public final class Placement {
   }
 
   /**
-   * Returns the objects that start with the copyset and the preferred proposer of {@code object},
+   * Returns the shards that start with the copyset and the preferred proposer of {@code shard},
    * itself included. They share their later ranks and hosts, so that a repair keeps their bundles.
    */
-  public List<Integer> listBundledObjects(int object) {
-    return bundledObjects.get(object);
+  public List<Integer> listBundledShards(int shard) {
+    return bundledShards.get(shard);
   }
 
-  /** Returns view 0 of every object. */
+  /** Returns view 0 of every shard. */
   public List<View> getInitialViews() {
     return List.copyOf(initialViews);
   }
 
-  /** Returns the learners with which {@code object} starts, in order of rank. */
-  public List<Member> getInitialLearners(int object) {
-    return initialLearners.get(object);
+  /** Returns the learners with which {@code shard} starts, in order of rank. */
+  public List<Member> getInitialLearners(int shard) {
+    return initialLearners.get(shard);
   }
 
-  /** Returns the initial members and learners of {@code object}. */
-  public List<Member> listInitialHolders(int object) {
+  /** Returns the initial members and learners of {@code shard}. */
+  public List<Member> listInitialHolders(int shard) {
     return Stream.concat(
-            initialViews.get(object).getMembersList().stream(), getInitialLearners(object).stream())
+            initialViews.get(shard).getMembersList().stream(), getInitialLearners(shard).stream())
         .toList();
   }
 
-  /** Returns the start of the management history: each object's view, and then the learners. */
+  /** Returns the start of the management history: each shard's view, and then the learners. */
   public List<ManagementRecord> listInitialRecords() {
     List<ManagementRecord> records = new ArrayList<>();
     for (View view : initialViews) {
@@ -131,40 +135,40 @@ public final class Placement {
               .setViewChange(ViewChange.newBuilder().setView(view))
               .build());
     }
-    for (int object = 0; object < initialLearners.size(); object++) {
-      for (Member learner : getInitialLearners(object)) {
+    for (int shard = 0; shard < initialLearners.size(); shard++) {
+      for (Member learner : getInitialLearners(shard)) {
         records.add(
             ManagementRecord.newBuilder()
                 .setSequence(records.size())
                 .setCandidateChange(
-                    CandidateChange.newBuilder().setObject(object).setCandidate(learner))
+                    CandidateChange.newBuilder().setShard(shard).setCandidate(learner))
                 .build());
       }
     }
     return records;
   }
 
-  /** Returns the object's ranking of the genesis domains, best first. */
-  public List<Integer> computeRanking(int object) {
-    return computeRanking(object, roster.getDomainCount());
+  /** Returns the shard's ranking of the genesis domains, best first. */
+  public List<Integer> computeRanking(int shard) {
+    return computeRanking(shard, roster.getDomainCount());
   }
 
   /**
    * Returns the ranking after operators have added domains. Each added domain takes over one
    * leading rank, other than a pinned one, with probability n / D (reservoir sampling). The draw
-   * depends only on the seed, the object and the domain's index, none of which a domain chooses.
+   * depends only on the seed, the shard and the domain's index, none of which a domain chooses.
    */
-  public List<Integer> computeRanking(int object, int domainCount) {
-    List<Integer> leaders = new ArrayList<>(leadingDomains.get(object));
-    int pinnedCount = genesis.getObjects(object).getPinnedDomainsCount();
+  public List<Integer> computeRanking(int shard, int domainCount) {
+    List<Integer> leaders = new ArrayList<>(leadingDomains.get(shard));
+    int pinnedCount = shards.get(shard).pinnedDomains().size();
     for (int domain = roster.getDomainCount(); domain < domainCount; domain++) {
-      int rank = pinnedCount + Math.floorMod(hashDomain(object, domain), domain + 1 - pinnedCount);
+      int rank = pinnedCount + Math.floorMod(hashDomain(shard, domain), domain + 1 - pinnedCount);
       if (rank < leaders.size()) {
         leaders.set(rank, domain);
       }
     }
     Set<Integer> ranking = new LinkedHashSet<>(leaders);
-    ranking.addAll(shuffleDomains(listBundledObjects(object).getFirst(), domainCount));
+    ranking.addAll(shuffleDomains(listBundledShards(shard).getFirst(), domainCount));
     return List.copyOf(ranking);
   }
 
@@ -200,11 +204,11 @@ public final class Placement {
   }
 
   private void completeView(View.Builder view) throws InvalidMessageException {
-    int object = view.getObject();
-    Set<Integer> leaders = new LinkedHashSet<>(genesis.getObjects(object).getPinnedDomainsList());
-    List<Integer> domains = shuffleDomains(object, roster.getDomainCount());
+    int shard = view.getShard();
+    Set<Integer> leaders = new LinkedHashSet<>(shards.get(shard).pinnedDomains());
+    List<Integer> domains = shuffleDomains(shard, roster.getDomainCount());
     domains.sort(Comparator.comparingInt(domain -> domainLoads[domain]));
-    domains.addAll(0, copysets.listDomains(object));
+    domains.addAll(0, copysets.listDomains(shard));
     for (int domain : domains) {
       if (view.getMembersCount() < view.getReplicaCount()
           && !leaders.contains(domain)
@@ -214,30 +218,30 @@ public final class Placement {
     }
     if (view.getMembersCount() < view.getReplicaCount()) {
       throw new InvalidMessageException(
-          "object %d has replica_count %d, but only %d domains have a host with free capacity",
-          object, view.getReplicaCount(), view.getMembersCount());
+          "shard %d has replica_count %d, but only %d domains have a host with free capacity",
+          shard, view.getReplicaCount(), view.getMembersCount());
     }
     leadingDomains.add(new ArrayList<>(leaders));
     initialViews.add(view.build());
   }
 
   /**
-   * Gives each rank after the members to the object's copyset, or else to the least loaded domain.
+   * Gives each rank after the members to the shard's copyset, or else to the least loaded domain.
    */
   private void rankLearnerDomains() {
     List<List<Integer>> freeDomains = new ArrayList<>();
-    for (int object = 0; object < initialViews.size(); object++) {
-      List<Integer> leaders = leadingDomains.get(object);
-      copysets.listDomains(object).stream()
+    for (int shard = 0; shard < initialViews.size(); shard++) {
+      List<Integer> leaders = leadingDomains.get(shard);
+      copysets.listDomains(shard).stream()
           .filter(domain -> !leaders.contains(domain))
           .forEach(leaders::add);
-      freeDomains.add(shuffleDomains(object, roster.getDomainCount()));
+      freeDomains.add(shuffleDomains(shard, roster.getDomainCount()));
       freeDomains.getLast().removeAll(leaders);
     }
     for (int index = 0; index < roster.getDomainCount(); index++) {
       for (View view : initialViews) {
-        List<Integer> leaders = leadingDomains.get(view.getObject());
-        List<Integer> domains = freeDomains.get(view.getObject());
+        List<Integer> leaders = leadingDomains.get(view.getShard());
+        List<Integer> domains = freeDomains.get(view.getShard());
         if (index < Math.max(1, countLearners(view))
             && leaders.size() == view.getReplicaCount() + index
             && !domains.isEmpty()) {
@@ -251,22 +255,22 @@ public final class Placement {
     }
   }
 
-  private void groupBundledObjects() {
-    Map<List<Object>, List<Integer>> objectsByKey = new HashMap<>();
+  private void groupBundledShards() {
+    Map<List<Object>, List<Integer>> shardsByKey = new HashMap<>();
     for (View view : initialViews) {
-      int object = view.getObject();
-      List<Integer> objects = new ArrayList<>();
-      if (!copysets.listDomains(object).isEmpty()) {
+      int shard = view.getShard();
+      List<Integer> shards = new ArrayList<>();
+      if (!copysets.listDomains(shard).isEmpty()) {
         Member proposer =
             Collections.min(
                 view.getMembersList(),
-                Comparator.comparing(Member::getDomain, Views.createProposerOrder(object)));
-        objects =
-            objectsByKey.computeIfAbsent(
-                List.of(copysets.listDomains(object), proposer.getHost()), _ -> new ArrayList<>());
+                Comparator.comparing(Member::getDomain, Views.createProposerOrder(shard)));
+        shards =
+            shardsByKey.computeIfAbsent(
+                List.of(copysets.listDomains(shard), proposer.getHost()), _ -> new ArrayList<>());
       }
-      objects.add(object);
-      bundledObjects.add(objects);
+      shards.add(shard);
+      bundledShards.add(shards);
     }
   }
 
@@ -279,14 +283,14 @@ public final class Placement {
 
   /** A learner leaves its host room for a member. The log places those that do not fit here. */
   private void placeLearners(View view) {
-    int object = view.getObject();
+    int shard = view.getShard();
     List<Member> learners = new ArrayList<>();
     for (int domain :
         leadingDomains
-            .get(object)
+            .get(shard)
             .subList(view.getMembersCount(), view.getMembersCount() + countLearners(view))) {
       selectHost(
-              object,
+              shard,
               domain,
               host ->
                   hostLoads[host] + 1 < roster.getHost(host).getCapacity()
@@ -294,7 +298,7 @@ public final class Placement {
           .ifPresent(
               host ->
                   learners.add(
-                      addReplica(object, view.getMembersCount() + learners.size() + 1, host)));
+                      addReplica(shard, view.getMembersCount() + learners.size() + 1, host)));
     }
     initialLearners.add(List.copyOf(learners));
   }
@@ -302,20 +306,20 @@ public final class Placement {
   private boolean tryAddMember(View.Builder view, int domain) {
     Optional<Integer> host =
         selectHost(
-            view.getObject(),
+            view.getShard(),
             domain,
             index -> hostLoads[index] < roster.getHost(index).getCapacity());
     if (host.isEmpty()) {
       return false;
     }
     domainLoads[domain]++;
-    view.addMembers(addReplica(view.getObject(), view.getMembersCount() + 1, host.get()));
+    view.addMembers(addReplica(view.getShard(), view.getMembersCount() + 1, host.get()));
     return true;
   }
 
-  private Optional<Integer> selectHost(int object, int domain, Predicate<Integer> hostFilter) {
+  private Optional<Integer> selectHost(int shard, int domain, Predicate<Integer> hostFilter) {
     return copysets
-        .findHost(object, domain)
+        .findHost(shard, domain)
         .filter(hostFilter)
         .or(
             () ->
@@ -324,31 +328,31 @@ public final class Placement {
                     .min(createHostOrder(roster, domain, hostLoads)));
   }
 
-  private Member addReplica(int object, int serial, int host) {
+  private Member addReplica(int shard, int serial, int host) {
     hostLoads[host]++;
     return Member.newBuilder()
-        .setReplicaId(ReplicaIds.createReplicaId(object, serial))
+        .setReplicaId(ReplicaIds.createReplicaId(shard, serial))
         .setHost(host)
         .setDomain(roster.getDomainOf(host))
         .build();
   }
 
-  private List<Integer> shuffleDomains(int object, int domainCount) {
+  private List<Integer> shuffleDomains(int shard, int domainCount) {
     long[] keys = new long[domainCount];
     List<Integer> domains = new ArrayList<>();
     for (int domain = 0; domain < domainCount; domain++) {
-      keys[domain] = hashDomain(object, domain);
+      keys[domain] = hashDomain(shard, domain);
       domains.add(domain);
     }
     domains.sort(Comparator.comparingLong(domain -> keys[domain]));
     return domains;
   }
 
-  private long hashDomain(int object, int domain) {
+  private long hashDomain(int shard, int domain) {
     return Digests.computeDigest(
             Purpose.PLACEMENT,
             genesis.getSeed(),
-            Digests.encodeLong(object),
+            Digests.encodeLong(shard),
             Digests.encodeLong(domain))
         .asReadOnlyByteBuffer()
         .getLong();

@@ -2,6 +2,7 @@ package io.cordon.cluster.state;
 
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
@@ -15,8 +16,8 @@ import java.util.Optional;
 public final class RequiredHolders {
   private RequiredHolders() {}
 
-  /** Returns f + 2, or 0 if the configured capacity is below f + 2 copies of every object. */
-  public static int countRequiredHolders(Roster roster, int objectCount) {
+  /** Returns f + 2, or 0 if the configured capacity is below f + 2 copies of every shard. */
+  public static int countRequiredHolders(Roster roster, int shardCount) {
     long[] capacities = new long[roster.getDomainCount()];
     for (int host = 0; host < roster.getHostCount(); host++) {
       int domain = roster.getDomainOf(host);
@@ -27,22 +28,22 @@ public final class RequiredHolders {
       }
     }
     long copyCount =
-        Arrays.stream(capacities).map(capacity -> Math.min(capacity, objectCount)).sum();
+        Arrays.stream(capacities).map(capacity -> Math.min(capacity, shardCount)).sum();
     int requiredCount = Endorsements.getRequiredDomainCount(roster);
-    return copyCount >= (long) requiredCount * objectCount ? requiredCount : 0;
+    return copyCount >= (long) requiredCount * shardCount ? requiredCount : 0;
   }
 
   /**
-   * Describes the objects for which the {@code copy_count} of {@code genesis} waives the f + 2
+   * Describes the shards for which the {@code copy_count} of {@code genesis} waives the f + 2
    * copies.
    */
   public static Optional<String> describeWaiver(Genesis genesis) {
     Roster roster = new Roster(genesis.getMembership());
-    long waivedCount = countWaivedObjects(genesis, roster);
+    long waivedCount = countWaivedShards(genesis, roster);
     return waivedCount == 0
         ? Optional.empty()
         : Optional.of(
-            "copy_count is %d, so %d objects confirm writes with fewer than the %d complete copies that protect them from deletion by %d compromised domains and one lost disk"
+            "copy_count is %d, so %d shards confirm writes with fewer than the %d complete copies that protect them from deletion by %d compromised domains and one lost disk"
                 .formatted(
                     genesis.getParameters().getCopyCount(),
                     waivedCount,
@@ -56,20 +57,20 @@ public final class RequiredHolders {
   public static void validateCapacity(Genesis genesis) throws InvalidMessageException {
     Roster roster = new Roster(genesis.getMembership());
     if (roster.getMaxFaulty() > 0
-        && countRequiredHolders(roster, genesis.getObjectsCount()) == 0
-        && countWaivedObjects(genesis, roster) < genesis.getObjectsCount()) {
+        && countRequiredHolders(roster, InitialShard.listShards(genesis).size()) == 0
+        && countWaivedShards(genesis, roster) < InitialShard.listShards(genesis).size()) {
       int requiredCount = Endorsements.getRequiredDomainCount(roster);
       throw new InvalidMessageException(
-          "the hosts lack the capacity for %d copies of each object, which protect it from deletion by %d compromised domains; raise capacity, or accept that risk with a copy_count and replicas below %d",
+          "the hosts lack the capacity for %d copies of each shard, which protect it from deletion by %d compromised domains; raise capacity, or accept that risk with a copy_count and replicas below %d",
           requiredCount, roster.getMaxFaulty(), requiredCount);
     }
   }
 
-  private static long countWaivedObjects(Genesis genesis, Roster roster) {
-    return genesis.getObjectsList().stream()
+  private static long countWaivedShards(Genesis genesis, Roster roster) {
+    return InitialShard.listShards(genesis).stream()
         .filter(
-            object ->
-                Copies.getCopyCount(genesis.getParameters(), roster, object.getReplicaCount())
+            shard ->
+                Copies.getCopyCount(genesis.getParameters(), roster, shard.replicaCount())
                     < Endorsements.getRequiredDomainCount(roster))
         .count();
   }

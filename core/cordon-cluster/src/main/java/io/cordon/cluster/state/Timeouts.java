@@ -56,7 +56,7 @@ public final class Timeouts {
   /** Interval between the balancer's plans: 2 s. */
   public final long balanceIntervalMs;
 
-  /** One period of an object's load history: 10 s. */
+  /** One period of a shard's load history: 10 s. */
   public final long loadPeriodMs;
 
   /** Time for evidence about a disputed checkpoint to be corroborated: 20 s. */

@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's batches that have votes and are not ordered.
+ * One shard's batches that have votes and are not ordered.
  *
  * <p>A tally stays while one of its voters <em>holds</em> it, and keeps all its votes until then. A
  * member holds its latest tallies only, which bounds the state. Those of its own batches have a

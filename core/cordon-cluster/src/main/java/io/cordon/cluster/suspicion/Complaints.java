@@ -22,7 +22,7 @@ public final class Complaints {
 
   private static final int HOSTS_PER_LATE_HOST = 5;
 
-  /** With this many checkpoints that are not final, the log limits an object's rate. */
+  /** With this many checkpoints that are not final, the log limits a shard's rate. */
   private static final int MAX_AWAITED_CHECKPOINTS = 8;
 
   private final ClusterState state;

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <p>A rollback of more than f domains looks like a power loss: a stall of the log, and a new
  * timeline. Correct hosts may have signed headers of a lost history, which contradict this one. So
- * every object gets a view whose number is the log time. That exceeds every view number of the lost
+ * every shard gets a view whose number is the log time. That exceeds every view number of the lost
  * history, which had at most one view a commit, and headers of lower views are no evidence about
  * the order.
  *
@@ -104,7 +104,7 @@ public final class Restarts {
         state.progress.getCommitIndex() + LOG_TIME_LAG_COMMITS);
   }
 
-  /** Gives every object a new view with the same members in this commit. */
+  /** Gives every shard a new view with the same members in this commit. */
   public void renumberViews() {
     long viewsPerMs = state.isEnabled(ProtocolFeature.ROLLBACK_DETECTION) ? VIEWS_PER_MS : 1;
     state.progress.setRestartView(state.getLogTimeMs() * viewsPerMs);

@@ -9,7 +9,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Genesis;
 import org.junit.jupiter.api.Test;
 
-/** Thirteen groups of four on 13 hosts, so each object needs six copies. */
+/** Thirteen groups of four on 13 hosts, so each shard needs six copies. */
 class CopyConfigurationTest {
   @Test
   void aNewClusterNeedsTheCapacityForTheCopies() throws InvalidMessageException {
@@ -29,7 +29,7 @@ class CopyConfigurationTest {
     RequiredHolders.validateCapacity(genesis);
 
     assertThat(RequiredHolders.describeWaiver(genesis).orElseThrow())
-        .startsWith("copy_count is 5, so 13 objects");
+        .startsWith("copy_count is 5, so 13 shards");
     assertThat(RequiredHolders.describeWaiver(createGenesis(/* capacity= */ 6, /* copyCount= */ 6)))
         .isEmpty();
   }

@@ -6,7 +6,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.GlobalState;
-import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,11 +17,11 @@ class MissingCopiesTest {
   private static final List<Integer> CANDIDATE_LAST = List.of(0, 1, 2, 3, 4);
 
   private final GlobalState.Builder globalState = GlobalState.newBuilder().addDrainingHosts(8);
-  private final ObjectLearners.Builder learners = globalState.addLearnersBuilder();
+  private final ShardLearners.Builder learners = globalState.addLearnersBuilder();
 
   @Test
   void aDrainWaitsUntilTheNewLearnerIsPlacedAndComplete() {
-    assertThat(listBlockers(/* capacity= */ 2)).singleElement().asString().contains("1 objects");
+    assertThat(listBlockers(/* capacity= */ 2)).singleElement().asString().contains("1 shards");
     learners.addIncompleteHosts(9);
     assertThat(listBlockers(/* capacity= */ 2)).hasSize(1);
     learners.clear().addCompleteHosts(9);

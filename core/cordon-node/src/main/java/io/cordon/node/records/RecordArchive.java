@@ -57,7 +57,7 @@ public final class RecordArchive {
 
   private final int domain;
 
-  /** By object, replica id and height. Records of one block share its content. */
+  /** By shard, replica id and height. Records of one block share its content. */
   private final Map<Integer, TreeMap<Long, TreeMap<Long, Entry>>> entries = new HashMap<>();
 
   /** The entries that were current at the last sweep, or are newer. A sweep visits no others. */
@@ -74,7 +74,7 @@ public final class RecordArchive {
     for (AcceptedRecord accepted : records) {
       Entry entry = new Entry(accepted.record(), commit.blocks().get(accepted.blockIndex()));
       currentEntries.add(entry);
-      if (getReplicas(ReplicaIds.getObject(entry.replicaId))
+      if (getReplicas(ReplicaIds.getShard(entry.replicaId))
               .computeIfAbsent(entry.replicaId, _ -> new TreeMap<>())
               .put(entry.height, entry)
           instanceof Entry previous) {
@@ -84,7 +84,7 @@ public final class RecordArchive {
   }
 
   /**
-   * Removes the records that are no longer current. A domain that has a replica of the object keeps
+   * Removes the records that are no longer current. A domain that has a replica of the shard keeps
    * them for {@link Limits#AUDIT_WINDOW_MS} more, as starts of proofs against receipts.
    */
   public void removeExpired(ClusterStateMachine stateMachine, long nowMs) {
@@ -96,7 +96,7 @@ public final class RecordArchive {
       }
       if (stateMachine.isCurrentRecord(entry.replicaId, entry.height)) {
         currentEntries.add(entry);
-      } else if (stateMachine.hasReplicaIn(ReplicaIds.getObject(entry.replicaId), domain)) {
+      } else if (stateMachine.hasReplicaIn(ReplicaIds.getShard(entry.replicaId), domain)) {
         entry.expiryMs = nowMs + Limits.AUDIT_WINDOW_MS;
         auditedEntries.add(entry);
       } else {
@@ -109,7 +109,7 @@ public final class RecordArchive {
   }
 
   private void removeEntry(Entry entry) {
-    getReplicas(ReplicaIds.getObject(entry.replicaId))
+    getReplicas(ReplicaIds.getShard(entry.replicaId))
         .computeIfPresent(
             entry.replicaId,
             (_, byHeight) -> {
@@ -118,8 +118,8 @@ public final class RecordArchive {
             });
   }
 
-  private TreeMap<Long, TreeMap<Long, Entry>> getReplicas(int object) {
-    return entries.computeIfAbsent(object, _ -> new TreeMap<>());
+  private TreeMap<Long, TreeMap<Long, Entry>> getReplicas(int shard) {
+    return entries.computeIfAbsent(shard, _ -> new TreeMap<>());
   }
 
   /** Records of excluded domains come last, because they can only refute a checkpoint. */
@@ -127,12 +127,12 @@ public final class RecordArchive {
     if (query.getReplicaId() != 0) {
       var lower =
           entries
-              .getOrDefault(ReplicaIds.getObject(query.getReplicaId()), new TreeMap<>())
+              .getOrDefault(ReplicaIds.getShard(query.getReplicaId()), new TreeMap<>())
               .getOrDefault(query.getReplicaId(), new TreeMap<>())
               .lowerEntry(query.getHeight());
       return lower == null ? List.of() : List.of(lower.getValue().decodeRecord());
     }
-    return entries.getOrDefault(query.getObject(), new TreeMap<>()).values().stream()
+    return entries.getOrDefault(query.getShard(), new TreeMap<>()).values().stream()
         .flatMap(byHeight -> Stream.ofNullable(byHeight.get(query.getHeight())))
         .map(Entry::decodeRecord)
         .filter(record -> BlockRecords.matchesQuery(record, query))

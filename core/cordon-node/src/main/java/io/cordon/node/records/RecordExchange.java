@@ -70,7 +70,7 @@ public final class RecordExchange {
   public void onRequest(int host, RecordRequest request) {
     Roster roster = chain.get().getRoster();
     long nowMs = context.environment().getMonotonicTimeMs();
-    if (!context.cluster().isKnownObject(request.getQuery().getObject())
+    if (!context.cluster().isPossibleShard(request.getQuery().getShard())
         || !(isInOwnDomain(host) || limiter.tryAcquire(roster, host, 1, nowMs))) {
       return;
     }

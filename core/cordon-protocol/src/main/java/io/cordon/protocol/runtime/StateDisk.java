@@ -3,7 +3,7 @@ package io.cordon.protocol.runtime;
 import java.io.IOException;
 import java.util.List;
 
-/** The directories that hold a host's object states. It is thread-safe, and its calls block. */
+/** The directories that hold a host's shard states. It is thread-safe, and its calls block. */
 public interface StateDisk {
   /** Returns the ids of the existing directories, in ascending order. */
   List<Long> listDirectories() throws IOException;

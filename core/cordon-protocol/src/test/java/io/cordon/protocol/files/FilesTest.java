@@ -84,9 +84,9 @@ class FilesTest {
   void genesisErrorsNameTheFileAndCause(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("genesis.json");
     assertThatThrownBy(() -> GenesisFile.readGenesis(file)).hasMessage(file + ": does not exist");
-    GenesisFile.writeGenesis(file, GENESIS.toBuilder().setFormatVersion(6).build());
+    GenesisFile.writeGenesis(file, GENESIS.toBuilder().setFormatVersion(7).build());
     assertThatThrownBy(() -> GenesisFile.readGenesis(file))
-        .hasMessage(file + ": format_version is 6, expected 1 to 5");
+        .hasMessage(file + ": format_version is 7, expected 1 to 6");
     Files.writeString(file, "{\"nmae\": \"x\"}");
     assertThatThrownBy(() -> GenesisFile.readGenesis(file)).hasMessageContaining("nmae");
   }

@@ -93,7 +93,7 @@ final class ChangeBackfill {
 
   /** Returns the fields of the copy's status that describe its history. */
   ReplicaStatus getStatus(int object, ExecutionPipeline execution) {
-    ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setObject(object);
+    ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setShard(object);
     long missingMs = context.environment.getChangeDisk().getRetentionMs();
     if (walksByObject.get(object) instanceof ChainWalk walk && walk.execution.equals(execution)) {
       if (walk.checked && isChainDurable(walk)) {

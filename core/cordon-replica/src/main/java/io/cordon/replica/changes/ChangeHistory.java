@@ -99,7 +99,7 @@ public final class ChangeHistory {
     context
         .environment
         .getLogStorage()
-        .sync(() -> store.syncBlocks(header.getObject(), header.getHeight(), callback));
+        .sync(() -> store.syncBlocks(header.getShard(), header.getHeight(), callback));
   }
 
   /** Returns the height up to which no block depends on a replay. */
@@ -112,7 +112,7 @@ public final class ChangeHistory {
     return isEnabled()
         ? backfill.getStatus(object, execution)
         : ReplicaStatus.newBuilder()
-            .setObject(object)
+            .setShard(object)
             .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
             .build();
   }

@@ -87,7 +87,7 @@ final class ChangeStatusPoller {
       peer.unreportedObjects.clear();
       status.getCopiesList().stream()
           .limit(context.cluster.getObjectCount())
-          .forEach(copy -> peer.copiesByObject.put(copy.getObject(), trimStatus(copy)));
+          .forEach(copy -> peer.copiesByObject.put(copy.getShard(), trimStatus(copy)));
     }
   }
 

@@ -80,7 +80,7 @@ public final class CheckpointDispute {
   private void fetchDissent(CheckpointReport own, boolean repeated) {
     RecordQuery query =
         RecordQuery.newBuilder()
-            .setObject(role.getObject())
+            .setShard(role.getShard())
             .setHeight(own.getHeight())
             .setStartStateRoot(own.getStartStateRoot())
             .setStateRoot(own.getStateRoot())

@@ -38,7 +38,7 @@ public final class HeaderDisputes {
   private static final long DISPUTE_LIFETIME_MS = 8_000;
 
   private enum Kind {
-    /** The object does not have the view yet. The header waits, because this host can lag. */
+    /** The shard does not have the view yet. The header waits, because this host can lag. */
     FUTURE_VIEW,
     /** The height is above the head. An entry that marks the header proves that it came first. */
     UNORDERED,
@@ -190,7 +190,7 @@ public final class HeaderDisputes {
     if (ResultHeaders.isStartHeader(header)) {
       return null;
     } else if (Views.isFutureView(
-        context.clusterState.getGroup(role.getObject()), header.getView())) {
+        context.clusterState.getGroup(role.getShard()), header.getView())) {
       return Kind.FUTURE_VIEW;
     } else if (height > order.getOrderedHeight()) {
       return orderProvable && role.isMember() ? Kind.UNORDERED : null;
@@ -245,7 +245,7 @@ public final class HeaderDisputes {
       case WRONG_START ->
           context.outputs.fetchRecords(
               RecordQuery.newBuilder()
-                  .setObject(role.getObject())
+                  .setShard(role.getShard())
                   .setHeight(height)
                   .setReplicaId(disputed.getSignature().getReplicaId())
                   .build(),
@@ -289,11 +289,11 @@ public final class HeaderDisputes {
 
   /** Does nothing until a certified head covers {@code firstHeight}; the dispute tries again. */
   private void proveContradiction(SignedHeader disputed, long firstHeight, CertifiedState state) {
-    if (role.getObject() >= state.getHeadsCount()
+    if (role.getShard() >= state.getHeadsCount()
         || !context.canAccuse(disputed.getSignature().getHost())) {
       return;
     }
-    long headHeight = state.getHeads(role.getObject()).getHeight();
+    long headHeight = state.getHeads(role.getShard()).getHeight();
     if (firstHeight >= order.getFirstHeight()
         && firstHeight <= headHeight
         && headHeight - firstHeight < EvidenceLimits.MAX_ORDER_ENTRIES

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 public final class OverdueReports {
   private static final long LOADING_GRACE_PERIODS = 15;
 
-  /** None becomes final without every member's report, and the log slows an object from 128 on. */
+  /** None becomes final without every member's report, and the log slows a shard from 128 on. */
   private static final int MAX_LOADING_CHECKPOINTS = 32;
 
   /** By active time, the height up to which the log had accepted this member's reports. */
@@ -25,7 +25,7 @@ public final class OverdueReports {
   private final long delayMs;
 
   /**
-   * For how long after this copy's start other members may still be loading the object's initial
+   * For how long after this copy's start other members may still be loading the shard's initial
    * state. A host with 2 GB of such states needs over a minute.
    */
   private final long loadingMs;

@@ -25,9 +25,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Stores the batches of one object that this host has endorsed or voted for, until they are
- * settled. The host can be their only correct holder, so it offers them to the replicas that may
- * lack them.
+ * Stores the batches of one shard that this host has endorsed or voted for, until they are settled.
+ * The host can be their only correct holder, so it offers them to the replicas that may lack them.
  */
 final class EndorsedBatches {
   static final int MAX_REQUESTED_HEIGHTS = 64;
@@ -36,7 +35,7 @@ final class EndorsedBatches {
 
   private final ReplicaContext context;
   private final Storage storage;
-  private final int object;
+  private final int shard;
   private final StorageKey executedHeightKey;
 
   /** Each offer allows one request. */
@@ -52,11 +51,11 @@ final class EndorsedBatches {
   private long certifiedHeight;
   private long lastCertifiedMs;
 
-  EndorsedBatches(ReplicaContext context, int object) {
+  EndorsedBatches(ReplicaContext context, int shard) {
     this.context = context;
-    this.object = object;
+    this.shard = shard;
     storage = context.environment.getLogStorage();
-    executedHeightKey = new StorageKey(Table.ENDORSED_HEIGHTS, object, 0);
+    executedHeightKey = new StorageKey(Table.ENDORSED_HEIGHTS, shard, 0);
   }
 
   static Batch decodeBatch(OrderEntry entry, HeightProof proof) throws InvalidMessageException {
@@ -91,7 +90,7 @@ final class EndorsedBatches {
   void storeBatch(OrderEntry entry, Batch batch) {
     long height = entry.getHeight();
     if (height > settledHeight) {
-      storage.put(new StorageKey(Table.ENDORSED_ENTRIES, object, height), entry.toByteString());
+      storage.put(new StorageKey(Table.ENDORSED_ENTRIES, shard, height), entry.toByteString());
       storage.put(createKey(height), batch.toByteString());
       recordStored(height);
     }
@@ -123,8 +122,8 @@ final class EndorsedBatches {
       servedHeightsByHost.values().removeIf(height -> height <= newSettledHeight);
       lastProgressMs = context.getNowMs();
       if (!isEmpty()) {
-        storage.deleteRange(Table.ENDORSED_ENTRIES, object, 0, settledHeight);
-        storage.deleteRange(Table.ENDORSED_BATCHES, object, 0, settledHeight);
+        storage.deleteRange(Table.ENDORSED_ENTRIES, shard, 0, settledHeight);
+        storage.deleteRange(Table.ENDORSED_BATCHES, shard, 0, settledHeight);
         lastHeight = lastHeight > settledHeight ? lastHeight : 0;
         if (isEmpty()) {
           storage.delete(executedHeightKey);
@@ -173,7 +172,7 @@ final class EndorsedBatches {
     for (Member recipient : recipients) {
       offeredHosts.add(recipient.getHost());
       context.outbox.sendEndorsement(
-          recipient.getHost(), EndorsementMessage.newBuilder().addOfferedObjects(object));
+          recipient.getHost(), EndorsementMessage.newBuilder().addOfferedShards(shard));
     }
   }
 
@@ -185,7 +184,7 @@ final class EndorsedBatches {
     boolean wasOffered = offeredHosts.remove(host);
     if (wasOffered) {
       sendEntries(host, request.getLastEntryHeight());
-    } else if (!Views.isPlacedOn(context.clusterState.getGroup(object), host)) {
+    } else if (!Views.isPlacedOn(context.clusterState.getGroup(shard), host)) {
       return;
     }
     int byteCount = 0;
@@ -208,7 +207,7 @@ final class EndorsedBatches {
     for (long height = lastHeight;
         height > 0
             && reply.getEntriesCount() < MAX_REPLY_ENTRIES
-            && storage.get(new StorageKey(Table.ENDORSED_ENTRIES, object, height))
+            && storage.get(new StorageKey(Table.ENDORSED_ENTRIES, shard, height))
                 instanceof ByteString bytes;
         height--) {
       reply.addEntries(Messages.parseTrusted(OrderEntry.parser(), bytes));
@@ -219,6 +218,6 @@ final class EndorsedBatches {
   }
 
   private StorageKey createKey(long height) {
-    return new StorageKey(Table.ENDORSED_BATCHES, object, height);
+    return new StorageKey(Table.ENDORSED_BATCHES, shard, height);
   }
 }

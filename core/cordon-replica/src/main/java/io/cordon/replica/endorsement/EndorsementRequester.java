@@ -109,7 +109,7 @@ public final class EndorsementRequester {
     this.batches = batches;
     this.proposer = proposer;
     proofs = new ProofSource(context, execution, checkpoints);
-    sender = new ProofSender(context, role.getObject(), proofs);
+    sender = new ProofSender(context, role.getShard(), proofs);
     selector = new EndorserSelector(context, role);
     this.complainant = complainant;
   }
@@ -201,7 +201,7 @@ public final class EndorsementRequester {
     if (gap != null || !batches.getMissingHeights().isEmpty()) {
       BatchRequest.Builder request =
           BatchRequest.newBuilder()
-              .setObject(role.getObject())
+              .setShard(role.getShard())
               .setLastEntryHeight(gap == null ? 0 : gap.lastHeight());
       batches.getMissingHeights().values().stream()
           .limit(EndorsedBatches.MAX_REQUESTED_HEIGHTS)

@@ -9,8 +9,8 @@ import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.StorageKey;
 import io.cordon.protocol.runtime.Table;
@@ -20,7 +20,7 @@ import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.HeightProof;
-import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.proto.ShardHeight;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,14 +31,14 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
-/** Endorses the objects for which this host is its domain's witness, when their members ask. */
+/** Endorses the shards for which this host is its domain's witness, when their members ask. */
 public final class Endorser {
   /** No query of a probe has this sequence. */
   static final long QUERY_SEQUENCE = -1;
 
   private static final long OFFER_INTERVAL_MS = 500;
 
-  /** The partial copies of all objects take at most this part of the state memory. */
+  /** The partial copies of all shards take at most this part of the state memory. */
   private static final int COPY_MEMORY_DIVISOR = 4;
 
   private final ReplicaContext context;
@@ -46,11 +46,11 @@ public final class Endorser {
   private final BiPredicate<Integer, Long> copyHasBatch;
   private final ProofBudget budget = new ProofBudget();
   private final ProposalBudget proposalBudget = new ProposalBudget();
-  private final Map<Integer, ObjectEndorser> objects = new TreeMap<>();
+  private final Map<Integer, ShardEndorser> shards = new TreeMap<>();
   private final BitSet expectedSenders = new BitSet();
   private boolean placementChanged;
 
-  /** {@code copyHasBatch} tells whether a local copy of an object has the batch of a height. */
+  /** {@code copyHasBatch} tells whether a local copy of a shard has the batch of a height. */
   public Endorser(
       ReplicaContext context, ChangeHistory changes, BiPredicate<Integer, Long> copyHasBatch) {
     this.copyHasBatch = copyHasBatch;
@@ -60,14 +60,14 @@ public final class Endorser {
 
   public void start() {
     for (StorageKey key : context.environment.getLogStorage().listKeys(Table.ENDORSED_BATCHES)) {
-      openObject((int) key.partition()).batches.recordStored(key.sequence());
+      openShard((int) key.partition()).batches.recordStored(key.sequence());
     }
     for (StorageKey key : context.environment.getLogStorage().listKeys(Table.PROPOSED_BATCHES)) {
-      openObject((int) key.partition()).storageVoter.recordStored(key);
+      openShard((int) key.partition()).storageVoter.recordStored(key);
     }
     context.environment.scheduleRepeating(ReplicaContext.TICK_MS, this::handleTick);
     context.environment.scheduleRepeating(
-        OFFER_INTERVAL_MS, () -> objects.values().forEach(ObjectEndorser::sendOffers));
+        OFFER_INTERVAL_MS, () -> shards.values().forEach(ShardEndorser::sendOffers));
     context
         .environment
         .getMetrics()
@@ -84,18 +84,18 @@ public final class Endorser {
             this::countCopyBytes);
   }
 
-  /** Returns the objects whose order entries the host needs as an endorser. */
-  public Set<Integer> getFollowedObjects() {
-    return objects.keySet();
+  /** Returns the shards whose order entries the host needs as an endorser. */
+  public Set<Integer> getFollowedShards() {
+    return shards.keySet();
   }
 
-  /** Returns whether one of {@code host} and this host endorses an object of the other. */
+  /** Returns whether one of {@code host} and this host endorses a shard of the other. */
   public boolean isExpectedSender(int host) {
     return host >= 0 && expectedSenders.get(host);
   }
 
-  public Optional<EndorserResults> findResults(int object) {
-    return Optional.ofNullable(objects.get(object)).map(ObjectEndorser::createResults);
+  public Optional<EndorserResults> findResults(int shard) {
+    return Optional.ofNullable(shards.get(shard)).map(ShardEndorser::createResults);
   }
 
   public void applyUpdate(ClusterUpdate update) {
@@ -103,59 +103,59 @@ public final class Endorser {
     for (GroupUpdate groupUpdate : update.getGroupsList()) {
       placementChanged |= groupUpdate.getPlacementChanged();
       if (groupUpdate.getPlacementChanged()) {
-        answerLostBatchQuery(groupUpdate.getHead().getObject());
+        answerLostBatchQuery(groupUpdate.getHead().getShard());
       }
-      if (objects.get(groupUpdate.getHead().getObject()) instanceof ObjectEndorser endorser) {
+      if (shards.get(groupUpdate.getHead().getShard()) instanceof ShardEndorser endorser) {
         endorser.applyUpdate(update.getCommitIndex(), groupUpdate, /* isComplete= */ false);
       }
     }
   }
 
   public void applyStatus(OrderStatus status) {
-    for (ObjectStatus objectStatus : status.getObjectsList()) {
-      if (objectStatus.hasUpdate()
-          && objects.get(objectStatus.getObject()) instanceof ObjectEndorser endorser) {
+    for (ShardStatus shardStatus : status.getShardsList()) {
+      if (shardStatus.hasUpdate()
+          && shards.get(shardStatus.getShard()) instanceof ShardEndorser endorser) {
         endorser.applyUpdate(
-            status.getCommitIndex(), objectStatus.getUpdate(), /* isComplete= */ true);
+            status.getCommitIndex(), shardStatus.getUpdate(), /* isComplete= */ true);
       }
     }
   }
 
   /** Handles the items of {@code message} that are for an endorser. */
   public void handleMessage(int host, EndorsementMessage message) {
-    Map<Integer, Optional<Member>> sendersByObject = new TreeMap<>();
+    Map<Integer, Optional<Member>> sendersByShard = new TreeMap<>();
     for (HeightProof proof : message.getProofsList()) {
-      sendersByObject
-          .computeIfAbsent(proof.getObject(), object -> findSender(host, object))
-          .ifPresent(sender -> openObject(proof.getObject()).addProof(sender, proof));
+      sendersByShard
+          .computeIfAbsent(proof.getShard(), shard -> findSender(host, shard))
+          .ifPresent(sender -> openShard(proof.getShard()).addProof(sender, proof));
     }
-    for (ObjectHeight request : message.getRequestsList()) {
-      sendersByObject
-          .computeIfAbsent(request.getObject(), object -> findSender(host, object))
+    for (ShardHeight request : message.getRequestsList()) {
+      sendersByShard
+          .computeIfAbsent(request.getShard(), shard -> findSender(host, shard))
           .ifPresent(
-              sender -> openObject(request.getObject()).addRequest(sender, request.getHeight()));
+              sender -> openShard(request.getShard()).addRequest(sender, request.getHeight()));
     }
     for (Batch batch : message.getProposalsList()) {
-      sendersByObject
-          .computeIfAbsent(batch.getObject(), object -> findSender(host, object))
+      sendersByShard
+          .computeIfAbsent(batch.getShard(), shard -> findSender(host, shard))
           .ifPresent(
-              sender -> openObject(batch.getObject()).storageVoter.acceptProposal(sender, batch));
+              sender -> openShard(batch.getShard()).storageVoter.acceptProposal(sender, batch));
     }
-    sendersByObject.forEach(
-        (object, sender) -> sender.ifPresent(_ -> openObject(object).advanceRequests()));
+    sendersByShard.forEach(
+        (shard, sender) -> sender.ifPresent(_ -> openShard(shard).advanceRequests()));
     for (BatchRequest request : message.getBatchRequestsList()) {
-      if (objects.get(request.getObject()) instanceof ObjectEndorser endorser) {
+      if (shards.get(request.getShard()) instanceof ShardEndorser endorser) {
         endorser.serveBatchRequest(host, request);
       }
     }
   }
 
   /** A lost answer needs no repeat: the query expires, and the replicas' claims start another. */
-  private void answerLostBatchQuery(int object) {
-    Group group = context.clusterState.getGroup(object);
-    if (Endorsements.hasOpenQuery(context.clusterState, object)
-        && !copyHasBatch.test(object, group.getLostBatchQuery().getHeight())
-        && !(objects.get(object) instanceof ObjectEndorser endorser
+  private void answerLostBatchQuery(int shard) {
+    Group group = context.clusterState.getGroup(shard);
+    if (Endorsements.hasOpenQuery(context.clusterState, shard)
+        && !copyHasBatch.test(shard, group.getLostBatchQuery().getHeight())
+        && !(shards.get(shard) instanceof ShardEndorser endorser
             && endorser.batches.hasBatch(group.getLostBatchQuery().getHeight()))) {
       context
           .outbox
@@ -165,56 +165,56 @@ public final class Endorser {
   }
 
   /**
-   * Returns the member or learner of {@code object} on {@code host}, if this host endorses that
-   * object.
+   * Returns the member or learner of {@code shard} on {@code host}, if this host endorses that
+   * shard.
    */
-  private Optional<Member> findSender(int host, int object) {
-    return context.cluster.isKnownObject(object) && isEndorserOf(object)
-        ? Optional.ofNullable(Views.findReplicaOn(context.clusterState.getGroup(object), host))
+  private Optional<Member> findSender(int host, int shard) {
+    return context.clusterState.isKnownShard(shard) && isEndorserOf(shard)
+        ? Optional.ofNullable(Views.findReplicaOn(context.clusterState.getGroup(shard), host))
         : Optional.empty();
   }
 
-  private boolean isEndorserOf(int object) {
+  private boolean isEndorserOf(int shard) {
     LocalClusterState state = context.clusterState;
-    return Endorsements.isRequired(state, getView(object))
+    return Endorsements.isRequired(state, getView(shard))
         && state.getRoster().isActiveHost(context.localHost)
         && WitnessSelection.selectWitness(
-                state, state.getRoster().getDomainOf(context.localHost), object)
+                state, state.getRoster().getDomainOf(context.localHost), shard)
             == context.localHost;
   }
 
-  private View getView(int object) {
-    return context.clusterState.getGroup(object).getView();
+  private View getView(int shard) {
+    return context.clusterState.getGroup(shard).getView();
   }
 
-  private ObjectEndorser openObject(int object) {
-    return objects.computeIfAbsent(
-        object, _ -> new ObjectEndorser(context, changes, budget, proposalBudget, object));
+  private ShardEndorser openShard(int shard) {
+    return shards.computeIfAbsent(
+        shard, _ -> new ShardEndorser(context, changes, budget, proposalBudget, shard));
   }
 
   private void handleTick() {
-    objects.values().forEach(ObjectEndorser::handleTick);
-    objects.values().removeIf(ObjectEndorser::isIdle);
+    shards.values().forEach(ShardEndorser::handleTick);
+    shards.values().removeIf(ShardEndorser::isIdle);
     long maxCopyBytes = context.environment.getStateMemoryBytes() / COPY_MEMORY_DIVISOR;
     while (countCopyBytes() > maxCopyBytes) {
-      Collections.max(objects.values(), Comparator.comparingLong(ObjectEndorser::getCopyBytes))
+      Collections.max(shards.values(), Comparator.comparingLong(ShardEndorser::getCopyBytes))
           .dropCopy();
     }
     if (placementChanged) {
       placementChanged = false;
       expectedSenders.clear();
-      IntStream.range(0, context.cluster.getObjectCount()).forEach(this::addExpectedSenders);
+      IntStream.range(0, context.clusterState.getShardCount()).forEach(this::addExpectedSenders);
     }
   }
 
   private long countCopyBytes() {
-    return objects.values().stream().mapToLong(ObjectEndorser::getCopyBytes).sum();
+    return shards.values().stream().mapToLong(ShardEndorser::getCopyBytes).sum();
   }
 
-  private void addExpectedSenders(int object) {
+  private void addExpectedSenders(int shard) {
     LocalClusterState state = context.clusterState;
-    Group group = state.getGroup(object);
-    if (!isEndorserOf(object)) {
+    Group group = state.getGroup(shard);
+    if (!isEndorserOf(shard)) {
       return;
     }
     if (Views.findByHost(group.getView().getMembersList(), context.localHost) == null) {
@@ -224,7 +224,7 @@ public final class Endorser {
           .forEach(expectedSenders::set);
     } else {
       state.getRoster().getActiveDomains().stream()
-          .map(domain -> WitnessSelection.selectWitness(state, domain, object))
+          .map(domain -> WitnessSelection.selectWitness(state, domain, shard))
           .filter(state.getRoster()::isActiveHost)
           .forEach(expectedSenders::set);
     }

@@ -16,9 +16,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Ranks the endorsers of one object. All members rank them alike, so they share the endorsers'
- * work. So do the objects with one preferred proposer, whose proofs and signatures thus share
- * frames.
+ * Ranks the endorsers of one shard. All members rank them alike, so they share the endorsers' work.
+ * So do the shards with one preferred proposer, whose proofs and signatures thus share frames.
  */
 final class EndorserSelector {
   /** Proofs cost far more than a wait, so holders that may only be busy get this long. */
@@ -36,7 +35,7 @@ final class EndorserSelector {
   }
 
   /**
-   * Without a surplus, one paused holder blocks the object, so {@link #HOLDER_TIMEOUT_MS} does not
+   * Without a surplus, one paused holder blocks the shard, so {@link #HOLDER_TIMEOUT_MS} does not
    * apply.
    */
   boolean hasSurplusHolders() {
@@ -64,7 +63,7 @@ final class EndorserSelector {
     for (Iterator<Integer> domains = rankDomains(role.getGroup().getView()).iterator();
         domains.hasNext() && hosts.size() < count; ) {
       int domain = domains.next();
-      int host = WitnessSelection.selectWitness(context.clusterState, domain, role.getObject());
+      int host = WitnessSelection.selectWitness(context.clusterState, domain, role.getShard());
       if (!askedHosts.contains(host)) {
         boolean hasLearner =
             role.getHolders().stream().anyMatch(holder -> holder.getDomain() == domain);
@@ -93,7 +92,7 @@ final class EndorserSelector {
       // Rotations of one permutation give every domain the same load.
       domains.sort(Views.createProposerOrder(0));
       memberDomains.stream()
-          .min(Views.createProposerOrder(view.getObject()))
+          .min(Views.createProposerOrder(view.getShard()))
           .ifPresent(proposer -> Collections.rotate(domains, -domains.indexOf(proposer)));
       domains.removeAll(memberDomains);
       rankedDomains = domains;

@@ -18,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the log that an object has enough copies, and its receipts still need proofs. The log adds
+ * Tells the log that a shard has enough copies, and its receipts still need proofs. The log adds
  * learners if several members keep saying so. Usually one member proposes, so it asks the others to
  * <em>check</em> that: each requests one header from all holders, and counts the signatures.
  */
@@ -137,7 +137,7 @@ public final class LearnerComplainant {
 
   private void sendQuery(List<Member> replicas, SignerQuery.Builder query) {
     context.outbox.sendSignerQuery(
-        ReplicaRole.listOtherHosts(replicas, context.localHost), query.setObject(role.getObject()));
+        ReplicaRole.listOtherHosts(replicas, context.localHost), query.setShard(role.getShard()));
   }
 
   private boolean trySubmitComplaint() {
@@ -150,7 +150,7 @@ public final class LearnerComplainant {
     context
         .outbox
         .getPayload()
-        .addComplaintReplicaIds(Complaint.createAboutLearners(role.getObject()).encodeComplaint());
+        .addComplaintReplicaIds(Complaint.createAboutLearners(role.getShard()).encodeComplaint());
     return true;
   }
 }

@@ -16,10 +16,10 @@ final class ProofBudget {
   /** Rejecting the largest proof takes tens of milliseconds. */
   static final long PENALTY_MS = 1_000;
 
-  /** For this long after an invalid proof, its domain's penalties apply to its object. */
+  /** For this long after an invalid proof, its domain's penalties apply to its shard. */
   static final long PENALTY_SCOPE_MS = 30_000;
 
-  private record Sender(int domain, int object) {}
+  private record Sender(int domain, int shard) {}
 
   private final Map<Integer, Long> waitingBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> requestBytesByDomain = new HashMap<>();
@@ -58,20 +58,20 @@ final class ProofBudget {
     requestBytesByDomain.merge(domain, -MIN_ITEM_BYTES, Long::sum);
   }
 
-  void recordInvalidProof(int domain, int object, long nowMs) {
+  void recordInvalidProof(int domain, int shard, long nowMs) {
     scopeEndsMsBySender.values().removeIf(endMs -> endMs <= nowMs);
-    scopeEndsMsBySender.put(new Sender(domain, object), nowMs + PENALTY_SCOPE_MS);
+    scopeEndsMsBySender.put(new Sender(domain, shard), nowMs + PENALTY_SCOPE_MS);
     penaltyEndsMsByDomain.put(domain, nowMs + PENALTY_MS);
   }
 
-  /** Other objects are exempt, because a diverged object's correct members send invalid proofs. */
-  boolean isPenalized(int domain, int object, long nowMs) {
+  /** Other shards are exempt, because a diverged shard's correct members send invalid proofs. */
+  boolean isPenalized(int domain, int shard, long nowMs) {
     return nowMs < penaltyEndsMsByDomain.getOrDefault(domain, Long.MIN_VALUE)
-        && hasSentInvalidProof(domain, object, nowMs);
+        && hasSentInvalidProof(domain, shard, nowMs);
   }
 
-  boolean hasSentInvalidProof(int domain, int object, long nowMs) {
-    return nowMs < scopeEndsMsBySender.getOrDefault(new Sender(domain, object), Long.MIN_VALUE);
+  boolean hasSentInvalidProof(int domain, int shard, long nowMs) {
+    return nowMs < scopeEndsMsBySender.getOrDefault(new Sender(domain, shard), Long.MIN_VALUE);
   }
 
   long getWaitingBytes() {

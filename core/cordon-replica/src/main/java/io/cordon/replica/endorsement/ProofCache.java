@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The recorded proofs of one object's recent heights. */
+/** The recorded proofs of one shard's recent heights. */
 final class ProofCache {
   /** Endorsers that started together have one base height. */
   private static final int MAX_ENCODINGS_PER_HEIGHT = 4;
@@ -58,7 +58,7 @@ final class ProofCache {
     if (message == null) {
       HeightProof.Builder proof =
           HeightProof.newBuilder()
-              .setObject(item.batch().getObject())
+              .setShard(item.batch().getShard())
               .setHeight(height)
               .setReusedHeightCount(height - baseHeight)
               .setBatch(item.batch().toByteString())

@@ -3,7 +3,7 @@ package io.cordon.replica.endorsement;
 import com.google.protobuf.ByteString;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.EndorsementMessage;
-import io.cordon.replica.proto.ObjectHeight;
+import io.cordon.replica.proto.ShardHeight;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,16 +57,16 @@ final class ProofSender {
   private record Transfer(int host, Peer peer, long firstHeight, long lastHeight) {}
 
   private final ReplicaContext context;
-  private final int object;
+  private final int shard;
   private final ProofSource source;
   private final Map<Integer, Peer> peersByHost = new TreeMap<>();
   private final Map<Integer, Transfer> waitingTransfersByHost = new TreeMap<>();
   private boolean replaying;
   private boolean stopped;
 
-  ProofSender(ReplicaContext context, int object, ProofSource source) {
+  ProofSender(ReplicaContext context, int shard, ProofSource source) {
     this.context = context;
-    this.object = object;
+    this.shard = shard;
     this.source = source;
   }
 
@@ -82,7 +82,7 @@ final class ProofSender {
   void sendRequest(int host, long height) {
     Peer peer = getPeer(host, height);
     peer.requestedHeight = Math.max(peer.requestedHeight, height);
-    ObjectHeight.Builder request = ObjectHeight.newBuilder().setObject(object).setHeight(height);
+    ShardHeight.Builder request = ShardHeight.newBuilder().setShard(shard).setHeight(height);
     sendMessage(host, EndorsementMessage.newBuilder().addRequests(request).build().toByteString());
   }
 
@@ -163,7 +163,7 @@ final class ProofSender {
     advanceTransfers();
   }
 
-  /** The first proof needs no window, so that no object waits for another's answers. */
+  /** The first proof needs no window, so that no shard waits for another's answers. */
   private void sendTransfer(Transfer transfer) {
     long height = transfer.firstHeight();
     long byteCount = 0;

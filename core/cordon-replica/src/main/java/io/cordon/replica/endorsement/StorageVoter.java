@@ -20,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Stores and authenticates the batches that one object's proposers send to this endorser, and tells
+ * Stores and authenticates the batches that one shard's proposers send to this endorser, and tells
  * the log so. A batch stays until it has expired and the host has seen every entry that could name
  * it.
  */
@@ -94,7 +94,7 @@ final class StorageVoter {
       }
       proposal =
           new Proposal(
-              new StorageKey(Table.PROPOSED_BATCHES, batch.getObject(), nextSequence++),
+              new StorageKey(Table.PROPOSED_BATCHES, batch.getShard(), nextSequence++),
               batch.getExpiryMs());
       proposalsByDigest.put(digest, proposal);
       storage.put(proposal.key, batch.toByteString());
@@ -104,7 +104,7 @@ final class StorageVoter {
       // With keys of their own, storage votes cannot take the share of the members' votes.
       Vote.Builder vote =
           Batches.createVote(batch, digest)
-              .setReplicaId(Endorsements.getEndorserId(batch.getObject()))
+              .setReplicaId(Endorsements.getEndorserId(batch.getShard()))
               .setQueueKey((long) Integer.MAX_VALUE + sender.getDomain());
       authenticateBatch(sender, proposal, batch, () -> storage.sync(() -> submitVote(vote)));
     }

@@ -14,11 +14,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an endorser knows of one object without trusting its group: the order and the certified
+ * What an endorser knows of one shard without trusting its group: the order and the certified
  * checkpoints from its own validator, and the headers that it has computed from those.
  */
 final class TrustedChain {
-  /** Twice the uncertified heights at which an object stops ordering. */
+  /** Twice the uncertified heights at which a shard stops ordering. */
   private static final int MAX_ENTRIES = 8192;
 
   private static final int RECENT_ENTRY_COUNT = 64;

@@ -42,7 +42,7 @@ public final class ExecutionPipeline {
   private static final long READ_RETRY_DELAY_MS = 200;
   private static final long MIN_FAILURE_DELAY_MS = 1_000;
 
-  /** A request that exhausts the service's heap disturbs the other objects at each attempt. */
+  /** A request that exhausts the service's heap disturbs the other shards at each attempt. */
   private static final long MAX_FAILURE_DELAY_MS = 64_000;
 
   private static final int MAX_TASK_HEIGHTS = 64;

@@ -44,7 +44,7 @@ public final class ActivityCounter {
     if (entry.getLogTimeMs() < startMs) {
       return;
     }
-    batches.addLast(new Batch(entry.getObject(), entry.getLogTimeMs(), clients));
+    batches.addLast(new Batch(entry.getShard(), entry.getLogTimeMs(), clients));
     byteCount += batches.getLast().getByteCount();
     while (byteCount > MAX_BYTES || batches.getFirst().logTimeMs() < startMs) {
       byteCount -= batches.removeFirst().getByteCount();

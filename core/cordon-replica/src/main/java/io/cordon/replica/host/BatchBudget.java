@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory, disk writes and signature checks that one domain's proposals cause on a host,
- * over all objects. A batch costs one token for each KiB and each signature. The cost is reserved
- * on arrival, released if the batch proves useful, and charged if it is not authentic or expires
+ * over all shards. A batch costs one token for each KiB and each signature. The cost is reserved on
+ * arrival, released if the batch proves useful, and charged if it is not authentic or expires
  * first.
  */
 public final class BatchBudget {

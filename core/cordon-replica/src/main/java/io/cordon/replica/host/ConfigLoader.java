@@ -55,7 +55,7 @@ public final class ConfigLoader {
     configs.forEach(config -> store.addConfig(MessageDigests.hashConfig(config), config));
     cache.put(current.getConfigDigest(), current);
     if (!isStored && !current.getConfigDigest().equals(initialClients.getConfigDigest())) {
-      // No other sync makes a revocation durable while the host's objects are idle.
+      // No other sync makes a revocation durable while the host's shards are idle.
       context.environment.getLogStorage().sync(() -> {});
     }
   }
@@ -142,8 +142,8 @@ public final class ConfigLoader {
     Long fetchTimeMs = fetchTimesMs.get(entry.getConfigDigest());
     if (fetchTimeMs == null) {
       LOG.info(
-          "Fetching the configuration of object {} at height {} from the domain's standbys",
-          entry.getObject(),
+          "Fetching the configuration of shard {} at height {} from the domain's standbys",
+          entry.getShard(),
           entry.getHeight());
     }
     if (fetchTimeMs == null || context.getNowMs() - fetchTimeMs >= FETCH_RETRY_MS) {

@@ -1,7 +1,7 @@
 package io.cordon.replica.host;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.FreezeStatus;
@@ -25,10 +25,10 @@ public final class FreezeStore {
   private final Storage storage;
   private final LocalClusterState clusterState;
 
-  /** By object. After a restart, the feed can begin before the commit of an acknowledged freeze. */
+  /** By shard. After a restart, the feed can begin before the commit of an acknowledged freeze. */
   private final Map<Integer, Long> minCommitIndexes = new HashMap<>();
 
-  /** By object. */
+  /** By shard. */
   private final Map<Integer, Long> durableFreezeIds = new HashMap<>();
 
   private long recordsStartMs = Long.MAX_VALUE;
@@ -65,29 +65,29 @@ public final class FreezeStore {
     }
   }
 
-  /** Returns whether this host must sign no header of {@code object}. */
-  public boolean isFrozen(int object) {
-    return FrozenObjects.isFrozen(clusterState.getGlobalState(), object)
+  /** Returns whether this host must sign no header of {@code shard}. */
+  public boolean isFrozen(int shard) {
+    return FrozenShards.isFrozen(clusterState.getGlobalState(), shard)
         || (!minCommitIndexes.isEmpty()
-            && clusterState.getCommitIndex() < minCommitIndexes.getOrDefault(object, 0L));
+            && clusterState.getCommitIndex() < minCommitIndexes.getOrDefault(shard, 0L));
   }
 
   /** Returns the acknowledgement once it is durable, which an earlier call must have started. */
-  public Optional<FreezeStatus.Builder> acknowledgeFreeze(int object) {
-    long freezeId = FrozenObjects.getFreezeId(clusterState.getGlobalState(), object);
+  public Optional<FreezeStatus.Builder> acknowledgeFreeze(int shard) {
+    long freezeId = FrozenShards.getFreezeId(clusterState.getGlobalState(), shard);
     if (freezeId == 0) {
       return Optional.empty();
     }
-    if (durableFreezeIds.getOrDefault(object, 0L) == freezeId) {
+    if (durableFreezeIds.getOrDefault(shard, 0L) == freezeId) {
       return Optional.of(
           FreezeStatus.newBuilder().setFreezeId(freezeId).setRecordsStartMs(recordsStartMs));
     }
     if (storage.isWritable()) {
-      long commitIndex = minCommitIndexes.merge(object, clusterState.getCommitIndex(), Math::max);
+      long commitIndex = minCommitIndexes.merge(shard, clusterState.getCommitIndex(), Math::max);
       storage.put(
-          new StorageKey(Table.FREEZES, COMMIT_INDEX_PARTITION, object),
+          new StorageKey(Table.FREEZES, COMMIT_INDEX_PARTITION, shard),
           Digests.encodeLong(commitIndex));
-      storage.sync(() -> durableFreezeIds.put(object, freezeId));
+      storage.sync(() -> durableFreezeIds.put(shard, freezeId));
     }
     return Optional.empty();
   }

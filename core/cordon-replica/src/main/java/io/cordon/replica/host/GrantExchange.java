@@ -53,7 +53,7 @@ public final class GrantExchange {
             .filter(
                 host ->
                     host != context.localHost
-                        && !context.clusterState.getPlacedObjects(host).isEmpty())
+                        && !context.clusterState.getPlacedShards(host).isEmpty())
             .toList();
     context.outbox.sendGrants(peers, grants);
     if (!grantsRequested && !peers.isEmpty()) {

@@ -16,16 +16,16 @@ public interface InitialStateSource {
   InitialStateSource NONE = createFromStates(_ -> Optional.empty());
 
   /** Returns a source of states that are in memory. */
-  static InitialStateSource createFromStates(IntFunction<Optional<ObjectState>> statesByObject) {
-    return object ->
+  static InitialStateSource createFromStates(IntFunction<Optional<ObjectState>> statesByShard) {
+    return shard ->
         new ChunkReader() {
           private int nextIndex;
 
           @Override
           public ByteString readNextChunk() throws IOException {
-            return statesByObject
-                .apply(object)
-                .orElseThrow(() -> new IOException("object " + object + " has no installed state"))
+            return statesByShard
+                .apply(shard)
+                .orElseThrow(() -> new IOException("shard " + shard + " has no installed state"))
                 .exportChunk(nextIndex++);
           }
         };
@@ -35,12 +35,12 @@ public interface InitialStateSource {
    * Returns a reader without blocking. A state that is unreadable or has another root is fetched
    * from peers.
    */
-  ChunkReader openState(int object);
+  ChunkReader openState(int shard);
 
   /** Returns whether the first chunk is one of {@code root}. It runs off the event loop. */
-  default boolean hasState(int object, ByteString root) {
+  default boolean hasState(int shard, ByteString root) {
     try {
-      StateChunk.verifyChunk(root, /* index= */ 0, openState(object).readNextChunk());
+      StateChunk.verifyChunk(root, /* index= */ 0, openState(shard).readNextChunk());
       return true;
     } catch (IOException | InvalidMessageException _) {
       return false;

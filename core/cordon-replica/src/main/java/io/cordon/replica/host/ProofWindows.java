@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Counts the proof bytes of all objects that each endorser has not acknowledged. A connection
+ * Counts the proof bytes of all shards that each endorser has not acknowledged. A connection
  * delivers in order, so an answer to one proof acknowledges all earlier ones.
  */
 public final class ProofWindows {

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Limits the <em>replays</em> of each proposer's host: batches that have no new request. Every
  * batch costs all copies a write, a vote and a header, so otherwise each hostile copy could
- * multiply an object's load.
+ * multiply a shard's load.
  *
  * <p>A request is new unless it has expired, or has in the current view been executed or recently
  * proposed. That is decided on arrival, so it also covers batches that are never ordered. The table
@@ -40,7 +40,7 @@ public final class ReplayFilter {
   private final int localHost;
   private final LocalClusterState clusterState;
   private final Map<Integer, RoundBucket> bucketsByHost = new HashMap<>();
-  private final Map<Integer, Long> ownReplayRoundsByObject = new HashMap<>();
+  private final Map<Integer, Long> ownReplayRoundsByShard = new HashMap<>();
 
   /** Secret, so that no peer can choose the entry that a request evicts. */
   private final long multiplier;
@@ -66,7 +66,11 @@ public final class ReplayFilter {
    *     {@code host}. Otherwise a fast relay could turn a correct proposer's batches into replays.
    */
   public boolean tryAdmitProposal(
-      int host, long viewNumber, List<SignedRequest> requests, BooleanSupplier isAddressed) {
+      int host,
+      int shard,
+      long viewNumber,
+      List<SignedRequest> requests,
+      BooleanSupplier isAddressed) {
     long round = clusterState.getCommitIndex();
     long[] keys = Batches.listRequestKeys(requests);
     boolean hasNewRequest = false;
@@ -80,8 +84,7 @@ public final class ReplayFilter {
         putEntry(hash, (int) round & Integer.MAX_VALUE);
       }
     }
-    return hasNewRequest
-        || tryChargeReplay(host, requests.getFirst().getRequest().getObject(), round);
+    return hasNewRequest || tryChargeReplay(host, shard, round);
   }
 
   /**
@@ -109,27 +112,27 @@ public final class ReplayFilter {
     return request.getRequest().getDeadlineMs() < clusterState.getLogTimeMs();
   }
 
-  private boolean tryChargeReplay(int host, int object, long round) {
+  private boolean tryChargeReplay(int host, int shard, long round) {
     int burstCount = host == localHost ? OWN_BURST_REPLAYS : PEER_BURST_REPLAYS;
     RoundBucket bucket =
         bucketsByHost.computeIfAbsent(host, _ -> new RoundBucket(burstCount * ROUNDS_PER_REPLAY));
-    int reservedCount = host == localHost ? countReservedTokens(object, round) : 0;
+    int reservedCount = host == localHost ? countReservedTokens(shard, round) : 0;
     if (bucket.getTokenCount(round) < ROUNDS_PER_REPLAY + reservedCount) {
       return false;
     }
     bucket.takeTokens(ROUNDS_PER_REPLAY, round);
     if (host == localHost) {
-      ownReplayRoundsByObject.put(object, round);
+      ownReplayRoundsByShard.put(shard, round);
     }
     return true;
   }
 
   /**
-   * The more recent an object's last replay, the more of this host's tokens it leaves to the other
-   * objects. So they take turns, and a flooded object delays no repeat to an idle one.
+   * The more recent a shard's last replay, the more of this host's tokens it leaves to the other
+   * shards. So they take turns, and a flooded shard delays no repeat to an idle one.
    */
-  private int countReservedTokens(int object, long round) {
-    return ownReplayRoundsByObject.get(object) instanceof Long lastRound
+  private int countReservedTokens(int shard, long round) {
+    return ownReplayRoundsByShard.get(shard) instanceof Long lastRound
         ? Math.clamp(
             MAX_RESERVED_TOKENS - (round - lastRound) / ROUNDS_PER_REPLAY, 0, MAX_RESERVED_TOKENS)
         : 0;

@@ -85,7 +85,7 @@ public final class ReplicaContext {
   /** Encoding of chunks, by requesting host. */
   public final ComputeQueue exportQueue;
 
-  /** Reading of local chunks, by object. Each copy has at most one job. */
+  /** Reading of local chunks, by shard. Each copy has at most one job. */
   public final ComputeQueue importQueue;
 
   public final BatchCache batchCache = new BatchCache();
@@ -161,9 +161,9 @@ public final class ReplicaContext {
         : clusterState.getRoster();
   }
 
-  /** Returns whether the log may be about to abandon heights of {@code object}. */
-  public boolean isSigningSuspended(int object) {
-    return Endorsements.hasOpenQuery(clusterState, object) || freezes.isFrozen(object);
+  /** Returns whether the log may be about to abandon heights of {@code shard}. */
+  public boolean isSigningSuspended(int shard) {
+    return Endorsements.hasOpenQuery(clusterState, shard) || freezes.isFrozen(shard);
   }
 
   /** Returns whether this host may vote for a batch with the expiry of {@code batch}. */

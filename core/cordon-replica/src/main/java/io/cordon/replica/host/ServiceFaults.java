@@ -40,8 +40,8 @@ public final class ServiceFaults {
     if (environment.getMonotonicTimeMs() >= nextLogMs) {
       nextLogMs = environment.getMonotonicTimeMs() + LOG_INTERVAL_MS;
       LOG.warn(
-          "The service failed on a request of object {} at height {}: {}",
-          entry.getObject(),
+          "The service failed on a request of shard {} at height {}: {}",
+          entry.getShard(),
           entry.getHeight(),
           failures.getFirst());
     }
@@ -49,7 +49,7 @@ public final class ServiceFaults {
 
   /** Reports that a copy cannot execute {@code entry}. */
   public void reportFault(OrderEntry entry, String cause) {
-    LOG.error("Object {} is faulted at height {}: {}", entry.getObject(), entry.getHeight(), cause);
+    LOG.error("Shard {} is faulted at height {}: {}", entry.getShard(), entry.getHeight(), cause);
   }
 
   public void addHungEntry(OrderEntry entry) {

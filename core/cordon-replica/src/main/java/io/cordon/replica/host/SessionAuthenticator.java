@@ -97,7 +97,7 @@ public final class SessionAuthenticator {
       for (int i = 0; i < batch.getRequestsCount(); i++) {
         ByteString tag =
             tagged ? tags.substring(i * TAG_BYTES, (i + 1) * TAG_BYTES) : ByteString.EMPTY;
-        if (authenticateRequest(batch.getRequests(i), tag, batch.getObject(), clients)) {
+        if (authenticateRequest(batch.getRequests(i), tag, batch.getShard(), clients)) {
           verdict = Verdict.TAGS;
         } else {
           onSignature.run();
@@ -115,7 +115,7 @@ public final class SessionAuthenticator {
   public int findInvalidRequest(Batch batch, ClientDirectory clients) {
     for (int i = 0; i < batch.getRequestsCount(); i++) {
       try {
-        signatures.verifyRequest(batch.getRequests(i), batch.getObject(), clients);
+        signatures.verifyRequest(batch.getRequests(i), batch.getShard(), clients);
       } catch (InvalidMessageException e) {
         return i;
       }
@@ -137,10 +137,10 @@ public final class SessionAuthenticator {
 
   /** Returns whether the tag sufficed. */
   private boolean authenticateRequest(
-      SignedRequest signedRequest, ByteString tag, int object, ClientDirectory clients)
+      SignedRequest signedRequest, ByteString tag, int shard, ClientDirectory clients)
       throws InvalidMessageException {
     Request request = signedRequest.getRequest();
-    Client client = RequestAuthenticator.checkRequest(request, object, clients);
+    Client client = signatures.checkRequest(request, shard, clients);
     ByteString digest = MessageDigests.hashRequest(request);
     ByteString sessionRoot = SessionKeys.getSessionRoot(request);
     ByteString key = keysBySession.get(sessionRoot);

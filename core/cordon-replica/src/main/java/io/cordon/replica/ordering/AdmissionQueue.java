@@ -17,7 +17,7 @@ public final class AdmissionQueue {
   public static final Rejection OVERLOADED =
       new Rejection(
           RefusalReason.REFUSAL_REASON_OVERLOADED,
-          "requests arrive faster than the object completes them");
+          "requests arrive faster than the shard completes them");
 
   private static final int MAX_UNVERIFIED_CALLS = 256;
 
@@ -185,7 +185,7 @@ public final class AdmissionQueue {
     if (!isBusy()) {
       return Target.IDLE;
     }
-    // Dominant sources yield first, also to the ordinary calls of the host's other objects.
+    // Dominant sources yield first, also to the ordinary calls of the host's other shards.
     boolean yields =
         queue == dominantCalls
             ? queue.isShort()
@@ -199,7 +199,7 @@ public final class AdmissionQueue {
 
   /**
    * While the host's batches are small, a smaller window would only shrink the cheapest ones, those
-   * of its hottest objects. An overload of requests enlarges the batches or delays execution.
+   * of its hottest shards. An overload of requests enlarges the batches or delays execution.
    */
   private boolean isBusy() {
     if (context.load.isBusy()) {

@@ -36,6 +36,9 @@ public final class ClientCall {
   /** On the client's clock, or 0. */
   public final long sendTimeMs;
 
+  /** The owner of the object when the call arrived, or -1 if there is no such object. */
+  private final int shard;
+
   private final long callId;
   private final long expiryMs;
   private final boolean acceptsFurtherReceipts;
@@ -68,10 +71,12 @@ public final class ClientCall {
   public ClientCall(
       ClientConnection connection,
       ClientMessage message,
+      int shard,
       long nowMs,
       Consumer<ManagerMessage> replyRecorder) {
     this.replyRecorder = replyRecorder;
     this.connection = connection;
+    this.shard = shard;
     sendTimeMs = message.getSendTimeMs();
     callId = message.getCallId();
     request = message.getRequest();
@@ -99,8 +104,8 @@ public final class ClientCall {
     return request.getRequest().getClient();
   }
 
-  public int getObject() {
-    return request.getRequest().getObject();
+  public int getShard() {
+    return shard;
   }
 
   /** Returns whether the client has stopped waiting, or the request can no longer execute. */

@@ -25,7 +25,7 @@ final class CreditWindow {
     }
   }
 
-  /** Without a receipt for this long, the object is stalled. */
+  /** Without a receipt for this long, the shard is stalled. */
   static final long STALL_MS = 1_200;
 
   private static final double RATE_PERIOD_MS = 1_500;
@@ -170,7 +170,7 @@ final class CreditWindow {
             completedCredits + INHERITED_SHARE * executedCount);
   }
 
-  /** The objects of this host that wait for credits share the floor. */
+  /** The shards of this host that wait for credits share the floor. */
   int getSize(Target target) {
     // Fewer calls would not shorten long rounds, in which the window also grows slowly.
     int floorFactor =

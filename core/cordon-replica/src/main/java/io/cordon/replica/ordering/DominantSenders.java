@@ -3,7 +3,7 @@ package io.cordon.replica.ordering;
 import io.cordon.protocol.RecentSources;
 
 /**
- * Decides which of one object's calls are dominant, by their shares of the recent credits.
+ * Decides which of one shard's calls are dominant, by their shares of the recent credits.
  *
  * <p>A call is dominant if its source, which is within one connection, has a large share of the
  * arrivals. A client can spread its calls over many sources, so a call is also dominant if the

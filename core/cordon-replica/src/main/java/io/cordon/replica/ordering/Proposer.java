@@ -27,9 +27,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches one object's requests and returns their receipts.
+ * Batches one shard's requests and returns their receipts.
  *
- * <p>A lone request leaves at once, and a busy object sends one batch a round, at the time that
+ * <p>A lone request leaves at once, and a busy shard sends one batch a round, at the time that
  * {@link RoundSchedule} gives. A backlog makes batches larger, not more frequent. Stalled batches
  * are the subject of probes.
  */
@@ -269,7 +269,7 @@ public final class Proposer {
       return NO_QUORUM;
     }
     if (execution.isFaulted()) {
-      return createUnavailable("the object is faulted: its service has failed or does not return");
+      return createUnavailable("the shard is faulted: its service has failed or does not return");
     }
     if (!context.environment.getLogStorage().isWritable()) {
       return createUnavailable("the log storage is not writable");
@@ -326,6 +326,7 @@ public final class Proposer {
       if (batchCalls.isEmpty()
           || !context.replays.tryAdmitProposal(
               context.localHost,
+              role.getShard(),
               getViewNumber(),
               batchCalls.stream().map(call -> call.request).toList(),
               /* isAddressed= */ () -> false)) {
@@ -337,8 +338,8 @@ public final class Proposer {
       boolean slowed =
           (congested && batchCalls.size() < SMALL_BATCH_REQUESTS)
               || !listStalledBatches().isEmpty();
-      // However many proposers the clients try, a congested object gets one batch a round. If
-      // members block the object instead, that debt would only delay its recovery.
+      // However many proposers the clients try, a congested shard gets one batch a round. If
+      // members block the shard instead, that debt would only delay its recovery.
       int proposerCount = congested ? batches.countActiveProposers() : 1;
       int tokenCount = slowed ? Math.max(ROUNDS_PER_SLOWED_BATCH, proposerCount) : 1;
       budget.recordProposal(proposeBatch(batchCalls), selection, tokenCount);
@@ -364,7 +365,7 @@ public final class Proposer {
 
     Batch.Builder builder =
         Batch.newBuilder()
-            .setObject(role.getObject())
+            .setShard(role.getShard())
             .setProposerReplicaId(role.getReplicaId())
             .setExpiryMs(lastExpiryMs);
     ByteString configDigest = context.clusterState.getClients().getConfigDigest();

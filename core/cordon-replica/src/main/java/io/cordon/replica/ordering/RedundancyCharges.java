@@ -1,8 +1,8 @@
 package io.cordon.replica.ordering;
 
 /**
- * Prices the requests in one object's batches that execute nothing new. Hedges only repeat recent
- * requests, so a batch pays for their size only beyond the volume of the object's recent useful
+ * Prices the requests in one shard's batches that execute nothing new. Hedges only repeat recent
+ * requests, so a batch pays for their size only beyond the volume of the shard's recent useful
  * requests.
  */
 final class RedundancyCharges {

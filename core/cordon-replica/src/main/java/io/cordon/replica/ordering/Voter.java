@@ -173,6 +173,7 @@ public final class Voter {
         && context.voterBudget.admitsBatch(host, batch)
         && context.replays.tryAdmitProposal(
             host,
+            role.getShard(),
             role.getGroup().getView().getNumber(),
             batch.getRequestsList(),
             () -> context.sessions.hasValidFirstTag(batch, tags));

@@ -21,7 +21,7 @@ final class WaitingCalls {
   record Waiter(ClientCall call, Runnable onAdmitted, long arrivalMs, long progressMs) {}
 
   private static final Rejection STALLED =
-      new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "the object issues no receipts");
+      new Rejection(RefusalReason.REFUSAL_REASON_UNAVAILABLE, "the shard issues no receipts");
 
   private static final long SHORT_WAIT_MS = 150;
   private static final long STANDING_WAIT_MS = 2_500;

@@ -25,14 +25,13 @@ final class AnswerValidator {
   }
 
   /** A witness cannot check the result. A wrong one is evidence once the requester has it. */
-  boolean isValidHeader(int object, Member accused, SignedHeader header, long renumberedHeight) {
-    return header.getHeader().getObject() == object
+  boolean isValidHeader(int shard, Member accused, SignedHeader header, long renumberedHeight) {
+    return header.getHeader().getShard() == shard
         && header.getSignature().getReplicaId() == accused.getReplicaId()
         && header.getSignature().getHost() == accused.getHost()
         && header.getSerializedSize() <= Limits.MAX_SIGNED_HEADER_BYTES
         && !header.getHeader().getResultsRoot().isEmpty()
-        && !Views.isFutureView(
-            context.clusterState().getGroup(object), header.getHeader().getView())
+        && !Views.isFutureView(context.clusterState().getGroup(shard), header.getHeader().getView())
         && !hasObsoleteView(header, renumberedHeight)
         && resultHeaders.isValidHeader(context.getRoster(), header);
   }
@@ -51,7 +50,7 @@ final class AnswerValidator {
       return Reservations.areConflicting(
               probed.getReservation().getReservation(), exemption.getOverlapping().getReservation())
           && context.isValidReservation(
-              batch.getObject(), batch.getProposerReplicaId(), exemption.getOverlapping());
+              batch.getShard(), batch.getProposerReplicaId(), exemption.getOverlapping());
     }
     int index = exemption.getRequestIndex();
     if (index < 0 || index >= batch.getRequestsCount()) {
@@ -59,7 +58,7 @@ final class AnswerValidator {
     }
     try {
       authenticator.verifyRequest(
-          batch.getRequests(index), batch.getObject(), context.clusterState().getClients());
+          batch.getRequests(index), batch.getShard(), context.clusterState().getClients());
       return false;
     } catch (InvalidMessageException e) {
       return true;

@@ -2,7 +2,7 @@ package io.cordon.replica.probe;
 
 import io.cordon.protocol.MessageBounds;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbeRequest;
@@ -54,7 +54,7 @@ final class DemandRules {
   static Demand selectItems(
       int requesterHost,
       ProbeRequest request,
-      ObjectStatus status,
+      ShardStatus status,
       MemberStatus member,
       Probe probe,
       long round) {
@@ -91,7 +91,7 @@ final class DemandRules {
    * round therefore has the vote, whatever the proposer has made the log evict.
    */
   static boolean isVoteRequired(
-      ProbedBatch batch, ObjectStatus status, MemberStatus member, long round) {
+      ProbedBatch batch, ShardStatus status, MemberStatus member, long round) {
     Reservation reservation = batch.getReservation().getReservation();
     Vote key = Probe.createTallyKey(batch);
     return reservation.getFirstRound() <= round

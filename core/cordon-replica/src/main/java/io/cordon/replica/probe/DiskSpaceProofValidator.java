@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Judges the members of one object that refuse votes for a lack of disk space. A witness cannot see
+ * Judges the members of one shard that refuse votes for a lack of disk space. A witness cannot see
  * their disk space, so it requires proof of states that would exhaust its own.
  */
 public final class DiskSpaceProofValidator {
@@ -19,18 +19,18 @@ public final class DiskSpaceProofValidator {
    */
   public static final int RESERVE_DIVISOR = 4;
 
-  /** The sizes of an object, which are 0 until a proof is valid. */
+  /** The sizes of a shard, which are 0 until a proof is valid. */
   private record Claim(StateSizes sizes, ProbeClock.Instant time) {}
 
-  private final int object;
+  private final int shard;
   private final ProbeContext context;
   private final ProbeClock clock;
-  private final Map<Integer, Claim> claimsByObject = new TreeMap<>();
-  private List<Integer> queriedObjects = List.of();
-  private final Map<Integer, ByteString> rootsByObject = new TreeMap<>();
+  private final Map<Integer, Claim> claimsByShard = new TreeMap<>();
+  private List<Integer> queriedShards = List.of();
+  private final Map<Integer, ByteString> rootsByShard = new TreeMap<>();
 
-  DiskSpaceProofValidator(int object, ProbeContext context, ProbeClock clock) {
-    this.object = object;
+  DiskSpaceProofValidator(int shard, ProbeContext context, ProbeClock clock) {
+    this.shard = shard;
     this.context = context;
     this.clock = clock;
   }
@@ -46,22 +46,22 @@ public final class DiskSpaceProofValidator {
    * disk space limit.
    */
   public static boolean exceedsShare(ProbeContext context, int host, long storedBytes) {
-    int replicaCount = Math.max(1, context.clusterState().getPlacedObjects(host).cardinality());
+    int replicaCount = Math.max(1, context.clusterState().getPlacedShards(host).cardinality());
     return storedBytes
         > context.host().environment().getStateCapacityBytes() / RESERVE_DIVISOR / replicaCount;
   }
 
-  /** Returns the objects whose certified roots {@link #applyRoots} takes. */
+  /** Returns the shards whose certified roots {@link #applyRoots} takes. */
   List<Integer> prepareQuery() {
-    claimsByObject.values().removeIf(claim -> clock.hasTimedOut(claim.time()));
-    queriedObjects = List.copyOf(claimsByObject.keySet());
-    return queriedObjects;
+    claimsByShard.values().removeIf(claim -> clock.hasTimedOut(claim.time()));
+    queriedShards = List.copyOf(claimsByShard.keySet());
+    return queriedShards;
   }
 
   void applyRoots(List<ByteString> roots) {
-    rootsByObject.clear();
-    for (int index = 0; index < Math.min(roots.size(), queriedObjects.size()); index++) {
-      rootsByObject.put(queriedObjects.get(index), roots.get(index));
+    rootsByShard.clear();
+    for (int index = 0; index < Math.min(roots.size(), queriedShards.size()); index++) {
+      rootsByShard.put(queriedShards.get(index), roots.get(index));
     }
   }
 
@@ -70,25 +70,25 @@ public final class DiskSpaceProofValidator {
    * count, because hosts learn of a new checkpoint at different times.
    */
   boolean acceptProof(int host, MemoryProof proof) {
-    BitSet uncountedObjects = context.clusterState().getPlacedObjects(host);
+    BitSet uncountedShards = context.clusterState().getPlacedShards(host);
     long totalBytes = 0;
     for (MemoryProof.State state : proof.getStatesList()) {
-      if (state.getObject() >= 0 && uncountedObjects.get(state.getObject())) {
-        uncountedObjects.clear(state.getObject());
+      if (state.getShard() >= 0 && uncountedShards.get(state.getShard())) {
+        uncountedShards.clear(state.getShard());
         totalBytes += recordClaim(state).sizes().totalBytes();
       }
     }
     return reachesReserve(context, totalBytes)
-        && claimsByObject.get(object) instanceof Claim claim
+        && claimsByShard.get(shard) instanceof Claim claim
         && exceedsShare(context, host, claim.sizes().storedResultBytes());
   }
 
   private Claim recordClaim(MemoryProof.State state) {
-    ByteString root = rootsByObject.getOrDefault(state.getObject(), ByteString.EMPTY);
+    ByteString root = rootsByShard.getOrDefault(state.getShard(), ByteString.EMPTY);
     if (StateSizes.verifyProof(root, state.getProof()) instanceof StateSizes sizes) {
-      claimsByObject.put(state.getObject(), new Claim(sizes, clock.getNow()));
+      claimsByShard.put(state.getShard(), new Claim(sizes, clock.getNow()));
     }
-    return claimsByObject.computeIfAbsent(
-        state.getObject(), _ -> new Claim(new StateSizes(0, 0), clock.getNow()));
+    return claimsByShard.computeIfAbsent(
+        state.getShard(), _ -> new Claim(new StateSizes(0, 0), clock.getNow()));
   }
 }

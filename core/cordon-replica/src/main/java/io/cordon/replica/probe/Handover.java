@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderedHeight;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.SignedGap;
 import java.util.LinkedHashMap;
@@ -95,7 +95,7 @@ final class Handover {
    * Drops the heights that {@code replicaId} has voted for, and the settled ones: voters may delete
    * those, and the replica can install their checkpoint.
    */
-  void applyStatus(ObjectStatus status, long replicaId) {
+  void applyStatus(ShardStatus status, long replicaId) {
     if (phase == Phase.IDLE || phase == Phase.QUEUED) {
       return;
     }
@@ -207,7 +207,7 @@ final class Handover {
     }
   }
 
-  private boolean isWithheld(OrderedHeight item, ObjectStatus status) {
+  private boolean isWithheld(OrderedHeight item, ShardStatus status) {
     return status.getMembersList().stream()
         .allMatch(
             member ->

@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * One leaky bucket of lateness for each object and domain, so that a new replica id or another host
+ * One leaky bucket of lateness for each shard and domain, so that a new replica id or another host
  * does not empty it.
  */
 final class LatenessBuckets {
 
-  private record Key(int object, int domain) {}
+  private record Key(int shard, int domain) {}
 
   private record Level(long latenessMs, long timeMs) {}
 
@@ -32,8 +32,8 @@ final class LatenessBuckets {
    * Adds the {@code lateMs} up to {@code activeTimeMs}, and returns whether the bucket is full. It
    * leaks in active time, because the {@link ProbeClock} stands still between probes.
    */
-  boolean addLateness(int object, int domain, long lateMs, long activeTimeMs) {
-    Key key = new Key(object, domain);
+  boolean addLateness(int shard, int domain, long lateMs, long activeTimeMs) {
+    Key key = new Key(shard, domain);
     long latenessMs = lateMs;
     if (levels.get(key) instanceof Level level) {
       latenessMs +=
@@ -43,18 +43,18 @@ final class LatenessBuckets {
     return latenessMs >= capacityMs;
   }
 
-  void emptyBucket(int object, int domain) {
-    levels.remove(new Key(object, domain));
+  void emptyBucket(int shard, int domain) {
+    levels.remove(new Key(shard, domain));
   }
 
   /** Returns the bucket's level when it was last added to. */
-  long getLatenessMs(int object, int domain) {
-    return levels.get(new Key(object, domain)) instanceof Level level ? level.latenessMs() : 0;
+  long getLatenessMs(int shard, int domain) {
+    return levels.get(new Key(shard, domain)) instanceof Level level ? level.latenessMs() : 0;
   }
 
   /** Fills the bucket of {@code member}, which then leaks only while its domain is in the group. */
-  void fillBucket(int object, Member member, long activeTimeMs) {
-    Key key = new Key(object, member.getDomain());
+  void fillBucket(int shard, Member member, long activeTimeMs) {
+    Key key = new Key(shard, member.getDomain());
     levels.put(key, new Level(capacityMs, activeTimeMs));
     accusedReplicaIds.put(key, member.getReplicaId());
   }
@@ -63,7 +63,7 @@ final class LatenessBuckets {
   void refillAbsentDomains(LocalClusterState clusterState) {
     for (Key key : List.copyOf(accusedReplicaIds.keySet())) {
       Member member =
-          clusterState.getGroup(key.object()).getView().getMembersList().stream()
+          clusterState.getGroup(key.shard()).getView().getMembersList().stream()
               .filter(other -> other.getDomain() == key.domain())
               .findFirst()
               .orElse(null);

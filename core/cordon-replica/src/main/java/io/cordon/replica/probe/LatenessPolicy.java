@@ -25,10 +25,10 @@ final class LatenessPolicy {
   private final LatenessBuckets silenceBuckets;
 
   /**
-   * By object, the active time until which a complaint has used up most of the tolerance. Otherwise
+   * By shard, the active time until which a complaint has used up most of the tolerance. Otherwise
    * members could withhold in turn, each for a whole pause.
    */
-  private final Map<Integer, Long> outageEndMsByObject = new HashMap<>();
+  private final Map<Integer, Long> outageEndMsByShard = new HashMap<>();
 
   LatenessPolicy(long suspicionMs) {
     this.suspicionMs = suspicionMs;
@@ -42,37 +42,37 @@ final class LatenessPolicy {
   /**
    * Adds {@code lateMs}, and returns whether the member of {@code domain} exceeds the tolerance.
    */
-  boolean addLateness(int object, int domain, long overdueMs, long lateMs, long activeTimeMs) {
-    shortTermBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    return longTermBuckets.addLateness(object, domain, lateMs, activeTimeMs)
-        || shortTermBuckets.getLatenessMs(object, domain)
-            >= getToleranceMs(object, overdueMs, activeTimeMs);
+  boolean addLateness(int shard, int domain, long overdueMs, long lateMs, long activeTimeMs) {
+    shortTermBuckets.addLateness(shard, domain, lateMs, activeTimeMs);
+    return longTermBuckets.addLateness(shard, domain, lateMs, activeTimeMs)
+        || shortTermBuckets.getLatenessMs(shard, domain)
+            >= getToleranceMs(shard, overdueMs, activeTimeMs);
   }
 
   /** As {@link #addLateness}, for the time since {@link #recordProgress}. */
-  boolean addSilence(int object, int domain, long lateMs, long activeTimeMs) {
-    silenceBuckets.addLateness(object, domain, lateMs, activeTimeMs);
-    return silenceBuckets.getLatenessMs(object, domain)
-        >= getToleranceMs(object, /* overdueMs= */ maxSilenceMs, activeTimeMs);
+  boolean addSilence(int shard, int domain, long lateMs, long activeTimeMs) {
+    silenceBuckets.addLateness(shard, domain, lateMs, activeTimeMs);
+    return silenceBuckets.getLatenessMs(shard, domain)
+        >= getToleranceMs(shard, /* overdueMs= */ maxSilenceMs, activeTimeMs);
   }
 
-  void recordProgress(int object, int domain) {
-    silenceBuckets.emptyBucket(object, domain);
+  void recordProgress(int shard, int domain) {
+    silenceBuckets.emptyBucket(shard, domain);
   }
 
   /** Returns whether the member has been silent for longer than one with a backlog usually is. */
-  boolean isSilent(int object, int domain) {
-    return silenceBuckets.getLatenessMs(object, domain) >= suspicionMs / 8;
+  boolean isSilent(int shard, int domain) {
+    return silenceBuckets.getLatenessMs(shard, domain) >= suspicionMs / 8;
   }
 
-  boolean isWithholding(int object, int domain) {
-    return silenceBuckets.getLatenessMs(object, domain) >= maxSilenceMs;
+  boolean isWithholding(int shard, int domain) {
+    return silenceBuckets.getLatenessMs(shard, domain) >= maxSilenceMs;
   }
 
   /** The domain of {@code member} gets no free pause when it returns to the group. */
-  void recordComplaint(int object, Member member, long activeTimeMs) {
-    longTermBuckets.fillBucket(object, member, activeTimeMs);
-    outageEndMsByObject.put(object, activeTimeMs + suspicionMs * 3 / 2);
+  void recordComplaint(int shard, Member member, long activeTimeMs) {
+    longTermBuckets.fillBucket(shard, member, activeTimeMs);
+    outageEndMsByShard.put(shard, activeTimeMs + suspicionMs * 3 / 2);
   }
 
   void refillAbsentDomains(LocalClusterState clusterState) {
@@ -84,11 +84,9 @@ final class LatenessPolicy {
    * that answers nothing gets one pause. One that works off a backlog keeps its oldest item recent,
    * so that requests still get receipts, and gets longer.
    */
-  private long getToleranceMs(int object, long overdueMs, long activeTimeMs) {
+  private long getToleranceMs(int shard, long overdueMs, long activeTimeMs) {
     long pauseMs =
-        activeTimeMs < outageEndMsByObject.getOrDefault(object, 0L)
-            ? suspicionMs / 4
-            : maxSilenceMs;
+        activeTimeMs < outageEndMsByShard.getOrDefault(shard, 0L) ? suspicionMs / 4 : maxSilenceMs;
     return pauseMs + CATCH_UP_FACTOR * Math.max(0, pauseMs - overdueMs);
   }
 }

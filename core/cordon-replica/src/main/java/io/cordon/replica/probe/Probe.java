@@ -3,7 +3,7 @@ package io.cordon.replica.probe;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbedBatch;
@@ -34,7 +34,7 @@ final class Probe {
 
   /**
    * A late member may be short of processor time. Its further demands leave at multiples of this,
-   * so that those of all objects share a frame.
+   * so that those of all shards share a frame.
    */
   private static final long LATE_DEMAND_INTERVAL_MS = 500;
 
@@ -147,7 +147,7 @@ final class Probe {
   }
 
   /** Returns whether the log has a vote or the report that is demanded of {@code member}. */
-  boolean hasLoggedItem(ObjectStatus status, MemberStatus member) {
+  boolean hasLoggedItem(ShardStatus status, MemberStatus member) {
     return (reportStart != null && member.getReportedHeight() >= reportHeight)
         || status.getTalliesList().stream()
             .anyMatch(
@@ -160,7 +160,7 @@ final class Probe {
    * Removes the votes and the report that the log has, and the headers that the member need not
    * keep.
    */
-  void removeObsoleteItems(ObjectStatus status, MemberStatus member) {
+  void removeObsoleteItems(ShardStatus status, MemberStatus member) {
     removeVotes(
         batch -> !DemandRules.isVoteRequired(batch, status, member, clock.getNow().round()));
     // The member had the header when it was demanded, and must not escape by reporting checkpoints.

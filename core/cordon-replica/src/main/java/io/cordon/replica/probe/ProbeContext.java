@@ -70,16 +70,16 @@ public record ProbeContext(
     sender.accept(peer, message);
   }
 
-  @Nullable Member findMember(int object, long replicaId) {
+  @Nullable Member findMember(int shard, long replicaId) {
     return Views.findByReplicaId(
-        clusterState.getGroup(object).getView().getMembersList(), replicaId);
+        clusterState.getGroup(shard).getView().getMembersList(), replicaId);
   }
 
-  /** Returns the member or candidate of {@code object} with {@code replicaId}, or null. */
-  @Nullable Member findReplica(int object, long replicaId) {
-    return findMember(object, replicaId) instanceof Member member
+  /** Returns the member or candidate of {@code shard} with {@code replicaId}, or null. */
+  @Nullable Member findReplica(int shard, long replicaId) {
+    return findMember(shard, replicaId) instanceof Member member
         ? member
-        : Views.findByReplicaId(clusterState.getGroup(object).getCandidatesList(), replicaId);
+        : Views.findByReplicaId(clusterState.getGroup(shard).getCandidatesList(), replicaId);
   }
 
   SignedGap signGap(long replicaId, List<Long> heights) {
@@ -98,20 +98,20 @@ public record ProbeContext(
   }
 
   /** A repeated height would count once at the witness, and each time in a voter's answer. */
-  boolean isValidGap(int object, SignedGap signed) {
+  boolean isValidGap(int shard, SignedGap signed) {
     List<Long> heights = signed.getGap().getHeightsList();
     return Set.copyOf(heights).size() == heights.size()
         && isSignedBy(
-            findReplica(object, signed.getGap().getReplicaId()),
+            findReplica(shard, signed.getGap().getReplicaId()),
             Purpose.PROBE_GAP,
             signed.getGap(),
             signed.getSignature());
   }
 
-  /** Returns whether the host of {@code replicaId} has signed it, for any of its objects. */
-  boolean isValidReservation(int object, long replicaId, SignedReservation signed) {
+  /** Returns whether the host of {@code replicaId} has signed it, for any of its shards. */
+  boolean isValidReservation(int shard, long replicaId, SignedReservation signed) {
     return isSignedBy(
-        findReplica(object, replicaId),
+        findReplica(shard, replicaId),
         Purpose.PROBE_RESERVATION,
         signed.getReservation(),
         signed.getSignature());

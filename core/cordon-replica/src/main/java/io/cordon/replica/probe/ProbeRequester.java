@@ -91,7 +91,7 @@ public final class ProbeRequester {
     if (host != context.host().host()) {
       deliveringDomains.add(context.getRoster().getDomainOf(host));
     } else {
-      context.requesterBudget().setLate(copy.getObject(), false);
+      context.requesterBudget().setLate(copy.getShard(), false);
     }
   }
 
@@ -117,7 +117,7 @@ public final class ProbeRequester {
         stalled
             && !context.isStarved()
             && !awaitsSubstitutes()
-            && context.requesterBudget().tryAcquireUrgency(copy.getObject(), context.getNowMs());
+            && context.requesterBudget().tryAcquireUrgency(copy.getShard(), context.getNowMs());
     // A saturated host is probably the cause of its own waits, and new connections would keep it
     // saturated.
     if (urgent || (!context.isSaturated() && (hasGap || !awaitsSubstitutes()))) {
@@ -131,7 +131,7 @@ public final class ProbeRequester {
         rate *=
             context
                     .requesterBudget()
-                    .acquireRateShare(copy.getObject(), context.getNowMs() / TICK_MS)
+                    .acquireRateShare(copy.getShard(), context.getNowMs() / TICK_MS)
                 / context.getLoadFactor();
       }
       requestCredit += rate;
@@ -145,15 +145,15 @@ public final class ProbeRequester {
   private boolean isWithinBudget() {
     return context
         .requesterBudget()
-        .admitsObject(
-            copy.getObject(),
+        .admitsShard(
+            copy.getShard(),
             context.clusterState().getCommitIndex(),
             /* idle= */ context.getLoadFactor() <= 1);
   }
 
   /** Returns whether the log already treats the group as one without a quorum, and repairs it. */
   private boolean awaitsSubstitutes() {
-    Group group = context.clusterState().getGroup(copy.getObject());
+    Group group = context.clusterState().getGroup(copy.getShard());
     return group.getCandidatesCount() > 0
         && group.getView().getMembersList().stream()
                 .filter(member -> !context.clusterState().isInLateDomain(member.getHost()))
@@ -208,17 +208,17 @@ public final class ProbeRequester {
     if (reservedBatches.isEmpty() && request.build().getSerializedSize() == 0) {
       return;
     }
-    request.setObject(copy.getObject()).addAllBatches(listLatestBatches());
+    request.setShard(copy.getShard()).addAllBatches(listLatestBatches());
     Set<Integer> silentDomains =
-        context.requesterBudget().getSilentDomains(copy.getObject(), context.getNowMs());
+        context.requesterBudget().getSilentDomains(copy.getShard(), context.getNowMs());
     boolean needsOutsideWitnesses =
         WitnessSelection.preventsMajority(context.clusterState(), silentDomains.size());
     for (int domain : domains) {
       int host =
           needsOutsideWitnesses && silentDomains.contains(domain)
               ? WitnessSelection.selectOutsideWitness(
-                  context.clusterState(), domain, copy.getObject())
-              : WitnessSelection.selectWitness(context.clusterState(), domain, copy.getObject());
+                  context.clusterState(), domain, copy.getShard())
+              : WitnessSelection.selectWitness(context.clusterState(), domain, copy.getShard());
       requestCounter.accept(1);
       context.sendMessage(host, ProbeMessage.newBuilder().addRequests(request));
     }

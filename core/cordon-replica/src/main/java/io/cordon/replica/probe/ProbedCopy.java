@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What probes need from one local copy of an object. */
+/** What probes need from one local copy of a shard. */
 public interface ProbedCopy {
   int MAX_GAP_HEIGHTS = 64;
   int MAX_GAP_KIB = 256;
 
-  int getObject();
+  int getShard();
 
   long getReplicaId();
 

@@ -8,7 +8,7 @@ import io.cordon.replica.proto.ProbedBatch;
 import io.cordon.replica.proto.Reservation;
 
 /**
- * The rules for the ranges that a proposer reserves for its probed batches: rounds of its object,
+ * The rules for the ranges that a proposer reserves for its probed batches: rounds of its shard,
  * and signature indexes of its host.
  */
 public final class Reservations {
@@ -56,11 +56,11 @@ public final class Reservations {
   }
 
   /** Checks all that a member needs before it authenticates the requests of {@code probed}. */
-  static boolean isValidBatch(ProbeContext context, int object, ProbedBatch probed) {
+  static boolean isValidBatch(ProbeContext context, int shard, ProbedBatch probed) {
     Batch batch = probed.getBatch();
     Reservation reservation = probed.getReservation().getReservation();
     long firstIndex = reservation.getFirstSignatureIndex();
-    return batch.getObject() == object
+    return batch.getShard() == shard
         && batch.getRequestsCount() > 0
         && Batches.isWithinLimits(batch)
         && firstIndex >= getMinSignatureIndex(reservation.getFirstRound())
@@ -70,7 +70,7 @@ public final class Reservations {
                 .toBuilder()
                 .setFirstSignatureIndex(firstIndex)
                 .build())
-        && context.isValidReservation(object, reservation.getReplicaId(), probed.getReservation());
+        && context.isValidReservation(shard, reservation.getReplicaId(), probed.getReservation());
   }
 
   /** One host must have signed both. */

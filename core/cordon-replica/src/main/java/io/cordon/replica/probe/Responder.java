@@ -84,13 +84,13 @@ public final class Responder {
   public void acceptDemand(int host, Demand demand) {
     reportStopReason(host);
     if (demand.getAsksStopReason()
-        || context.findMember(copy.getObject(), copy.getReplicaId()) == null) {
+        || context.findMember(copy.getShard(), copy.getReplicaId()) == null) {
       return;
     }
-    Group group = context.clusterState().getGroup(copy.getObject());
+    Group group = context.clusterState().getGroup(copy.getShard());
     int requesterCount = group.getView().getMembersCount() + group.getCandidatesCount();
     demand.getBatchesList().forEach(batch -> acceptBatch(host, batch));
-    if (demand.hasGap() && context.isValidGap(copy.getObject(), demand.getGap())) {
+    if (demand.hasGap() && context.isValidGap(copy.getShard(), demand.getGap())) {
       serveBatches(host, demand);
     }
     OpenDemand open =
@@ -179,8 +179,7 @@ public final class Responder {
     Reservation reservation = probed.getReservation().getReservation();
     Accepted accepted = reservations.get(reservation);
     if (accepted == null) {
-      if (!isCurrent(reservation)
-          || !Reservations.isValidBatch(context, copy.getObject(), probed)) {
+      if (!isCurrent(reservation) || !Reservations.isValidBatch(context, copy.getShard(), probed)) {
         return;
       }
       if (findConflict(probed.getReservation()) instanceof SignedReservation other) {
@@ -204,7 +203,7 @@ public final class Responder {
       }
     }
     Member proposer =
-        Objects.requireNonNull(context.findReplica(copy.getObject(), reservation.getReplicaId()));
+        Objects.requireNonNull(context.findReplica(copy.getShard(), reservation.getReplicaId()));
     return context
         .signatureSchedule()
         .acceptOrFindConflict(proposer.getHost(), signed, this::isCurrent);
@@ -291,6 +290,6 @@ public final class Responder {
 
   private void sendAnswer(int host, Answer.Builder answer) {
     context.sendMessage(
-        host, ProbeMessage.newBuilder().addAnswers(answer.setObject(copy.getObject())));
+        host, ProbeMessage.newBuilder().addAnswers(answer.setShard(copy.getShard())));
   }
 }

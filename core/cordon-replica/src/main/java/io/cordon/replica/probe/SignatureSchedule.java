@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the ranges of signature indexes in {@link Reservations}, which all objects of a proposing
+ * Tracks the ranges of signature indexes in {@link Reservations}, which all shards of a proposing
  * host share: the next free one of this host, and the accepted ones of the others.
  */
 public final class SignatureSchedule {
@@ -20,7 +20,7 @@ public final class SignatureSchedule {
 
   /**
    * Gives {@code reservation} this host's next free indexes, and postpones its first round to
-   * theirs. Objects thus take turns while they need more than a round's indexes.
+   * theirs. Shards thus take turns while they need more than a round's indexes.
    */
   public Reservation allocateIndexes(Reservation reservation) {
     long firstIndex =

@@ -1,6 +1,6 @@
 package io.cordon.replica.probe;
 
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.replica.proto.Demand;
@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * What the copies of one object have told a witness about a failure of its service.
+ * What the copies of one shard have told a witness about a failure of its service.
  *
- * <p>No correct member of a failed object can answer a demand, and a hostile copy can still have
- * one sent. Hostile members can claim a failure too. So a claim exempts its member only if f + 2
+ * <p>No correct member of a failed shard can answer a demand, and a hostile copy can still have one
+ * sent. Hostile members can claim a failure too. So a claim exempts its member only if f + 2
  * domains make it, which one faulty host and all hostile domains together cannot.
  */
 final class StopClaims {
@@ -22,15 +22,15 @@ final class StopClaims {
 
   private record Claim(StopReason reason, ProbeClock.Instant time) {}
 
-  private final int object;
+  private final int shard;
   private final ProbeContext context;
   private final ProbeClock clock;
   private final WitnessBudget budget;
   private final Map<Integer, Claim> claimsByDomain = new TreeMap<>();
   private long nextQueryMs = Long.MIN_VALUE;
 
-  StopClaims(int object, ProbeContext context, ProbeClock clock, WitnessBudget budget) {
-    this.object = object;
+  StopClaims(int shard, ProbeContext context, ProbeClock clock, WitnessBudget budget) {
+    this.shard = shard;
     this.context = context;
     this.clock = clock;
     this.budget = budget;
@@ -47,8 +47,8 @@ final class StopClaims {
       return;
     }
     nextQueryMs = context.getNowMs() + QUERY_INTERVAL_MS;
-    Group group = context.clusterState().getGroup(object);
-    Demand query = Demand.newBuilder().setObject(object).setAsksStopReason(true).build();
+    Group group = context.clusterState().getGroup(shard);
+    Demand query = Demand.newBuilder().setShard(shard).setAsksStopReason(true).build();
     Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
         .filter(copy -> copy.getHost() != claimant.getHost())
         .forEach(
@@ -68,7 +68,7 @@ final class StopClaims {
     int requiredCount = context.getRoster().getMaxFaulty() + 2;
     if (claimsByDomain.size() < requiredCount
         || !(claimsByDomain.get(member.getDomain()) instanceof Claim own)) {
-      return FrozenObjects.isFrozen(context.clusterState().getGlobalState(), object)
+      return FrozenShards.isFrozen(context.clusterState().getGlobalState(), shard)
           ? StopReason.STOP_REASON_SIGNING_SUSPENDED
           : StopReason.STOP_REASON_UNSPECIFIED;
     }

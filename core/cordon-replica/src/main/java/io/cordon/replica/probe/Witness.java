@@ -6,11 +6,11 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectStatus;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.runtime.Metrics;
-import io.cordon.replica.probe.ObjectWitness.LateMember;
+import io.cordon.replica.probe.ShardWitness.LateMember;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeRequest;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class Witness {
   private final AnswerValidator validator;
   private final LongConsumer latenessCounter;
   private final LongConsumer complaintCounter;
-  private final Map<Integer, ObjectWitness> objects = new TreeMap<>();
+  private final Map<Integer, ShardWitness> shards = new TreeMap<>();
 
   /** By replica id, when a complaint was submitted that the log does not show yet. */
   private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
@@ -80,25 +80,25 @@ public final class Witness {
 
   /** Takes an untrusted request of {@code host}. */
   public void acceptRequest(int host, ProbeRequest request) {
-    int object = request.getObject();
-    if (context.host().cluster().isKnownObject(object)
+    int shard = request.getShard();
+    if (context.clusterState().isKnownShard(shard)
         && budget.hasCredit(host)
         && request.getBatchesList().stream()
             .allMatch(batch -> Probe.getDigest(batch).size() == Digests.DIGEST_BYTES)
-        && Views.isPlacedOn(context.clusterState().getGroup(object), host)
+        && Views.isPlacedOn(context.clusterState().getGroup(shard), host)
         && context.getRoster().isActiveHost(context.host().host())
-        && WitnessSelection.isWitness(context.clusterState(), context.host().host(), object)
+        && WitnessSelection.isWitness(context.clusterState(), context.host().host(), shard)
         && budget.tryChargeRequest(host, request)) {
-      objects.computeIfAbsent(object, this::createObjectWitness).acceptRequest(host, request);
+      shards.computeIfAbsent(shard, this::createShardWitness).acceptRequest(host, request);
     }
   }
 
   /** Takes an untrusted answer of {@code host}. */
   public void acceptAnswer(int host, Answer answer) {
-    if (!(objects.get(answer.getObject()) instanceof ObjectWitness witness)) {
+    if (!(shards.get(answer.getShard()) instanceof ShardWitness witness)) {
       return;
     }
-    Group group = context.clusterState().getGroup(answer.getObject());
+    Group group = context.clusterState().getGroup(answer.getShard());
     if (Views.findByHost(group.getView().getMembersList(), host) instanceof Member accused) {
       witness.acceptStopReason(accused, answer.getStopReason());
       witness.acceptAnswer(accused, answer);
@@ -115,54 +115,54 @@ public final class Witness {
     querySequence++;
     nextQueryMs = Long.MIN_VALUE;
     long elapsedMs = clock.advanceTo(status, context.isStarved());
-    for (ObjectStatus objectStatus : status.getObjectsList()) {
-      if (objects.get(objectStatus.getObject()) instanceof ObjectWitness witness) {
+    for (ShardStatus shardStatus : status.getShardsList()) {
+      if (shards.get(shardStatus.getShard()) instanceof ShardWitness witness) {
         witness
-            .applyStatus(objectStatus)
+            .applyStatus(shardStatus)
             .forEach(
                 member ->
                     chargeLateness(
-                        objectStatus.getObject(), member, elapsedMs, status.getActiveTimeMs()));
+                        shardStatus.getShard(), member, elapsedMs, status.getActiveTimeMs()));
       }
     }
     submittedComplaints.values().removeIf(clock::isRecordLate);
   }
 
-  private ObjectWitness createObjectWitness(int object) {
-    return new ObjectWitness(
-        object,
+  private ShardWitness createShardWitness(int shard) {
+    return new ShardWitness(
+        shard,
         context,
         clock,
         budget,
         validator,
-        member -> policy.recordProgress(object, member.getDomain()));
+        member -> policy.recordProgress(shard, member.getDomain()));
   }
 
-  private void chargeLateness(int object, LateMember late, long lateMs, long activeTimeMs) {
+  private void chargeLateness(int shard, LateMember late, long lateMs, long activeTimeMs) {
     MemberStatus status = late.status();
     Member member = status.getMember();
     latenessCounter.accept(1);
-    context.requesterBudget().setLate(object, true);
+    context.requesterBudget().setLate(shard, true);
     // Answers wait in a saturated witness's queues, so it relies on what the log shows.
     if (context.isSaturated() && !status.getStoppedVoting()) {
       return;
     }
     int domain = member.getDomain();
     if (status.getDomainLagging()) {
-      policy.recordProgress(object, domain);
+      policy.recordProgress(shard, domain);
     }
-    boolean exceeded = policy.addSilence(object, domain, lateMs, activeTimeMs);
+    boolean exceeded = policy.addSilence(shard, domain, lateMs, activeTimeMs);
     if (!context.isSaturated()) {
-      exceeded |= policy.addLateness(object, domain, late.overdueMs(), lateMs, activeTimeMs);
+      exceeded |= policy.addLateness(shard, domain, late.overdueMs(), lateMs, activeTimeMs);
     }
-    if (policy.isSilent(object, domain)) {
-      context.requesterBudget().recordSilence(object, domain, context.getNowMs());
+    if (policy.isSilent(shard, domain)) {
+      context.requesterBudget().recordSilence(shard, domain, context.getNowMs());
     }
-    boolean slow = !policy.isWithholding(object, domain);
+    boolean slow = !policy.isWithholding(shard, domain);
     if (exceeded
         && (!status.getComplained() || (status.getComplainedAsSlow() && !slow))
         && submittedComplaints.putIfAbsent(member.getReplicaId(), clock.getNow()) == null) {
-      policy.recordComplaint(object, member, activeTimeMs);
+      policy.recordComplaint(shard, member, activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
     }
@@ -170,20 +170,20 @@ public final class Witness {
 
   /** Only a new commit advances the clock or shows a vote. */
   private void sendQuery() {
-    if (objects.isEmpty() || context.clusterState().getCommitIndex() == queriedCommitIndex) {
+    if (shards.isEmpty() || context.clusterState().getCommitIndex() == queriedCommitIndex) {
       return;
     }
-    List<ObjectWitness> active =
-        objects.values().stream()
-            .filter(ObjectWitness::isActive)
+    List<ShardWitness> active =
+        shards.values().stream()
+            .filter(ShardWitness::isActive)
             .collect(Collectors.toCollection(ArrayList::new));
     if (active.isEmpty() || context.getNowMs() < nextQueryMs) {
       return;
     }
-    // The first objects of a status get the requesters' budgets.
+    // The first shards of a status get the requesters' budgets.
     Collections.shuffle(active, context.host().environment().getRandom());
     OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(++querySequence);
-    active.forEach(witness -> query.addObjects(witness.createQuery()));
+    active.forEach(witness -> query.addShards(witness.createQuery()));
     queriedCommitIndex = context.clusterState().getCommitIndex();
     nextQueryMs = context.getNowMs() + QUERY_TIMEOUT_MS;
     querySender.accept(query.build());

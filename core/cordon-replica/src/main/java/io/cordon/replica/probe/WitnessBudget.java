@@ -7,7 +7,7 @@ import java.util.Collection;
 
 /**
  * Limits the work that the replicas of one domain can cause through this witness. A domain's
- * witness hosts divide its objects, so each has its share of the budget.
+ * witness hosts divide its shards, so each has its share of the budget.
  */
 final class WitnessBudget {
   /** The bursts must cover the largest charge at this share. */
@@ -69,7 +69,7 @@ final class WitnessBudget {
         || tryCharge(demands, requesterHost, Math.min(demandCount, MAX_DEMANDS_PER_CHARGE));
   }
 
-  /** One query goes to every copy of an object. */
+  /** One query goes to every copy of a shard. */
   boolean tryChargeStopQuery(int claimantHost) {
     return tryCharge(stopQueries, claimantHost, 1);
   }

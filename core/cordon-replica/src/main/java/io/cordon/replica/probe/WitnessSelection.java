@@ -9,35 +9,35 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Selects the hosts of each domain that witness an object. */
+/** Selects the hosts of each domain that witness a shard. */
 public final class WitnessSelection {
   private WitnessSelection() {}
 
   /**
-   * Returns the witness of {@code object} in the active {@code domain}. A member is its domain's
+   * Returns the witness of {@code shard} in the active {@code domain}. A member is its domain's
    * witness, because it has the group's data and connections already.
    */
-  public static int selectWitness(LocalClusterState clusterState, int domain, int object) {
-    for (Member member : clusterState.getGroup(object).getView().getMembersList()) {
+  public static int selectWitness(LocalClusterState clusterState, int domain, int shard) {
+    for (Member member : clusterState.getGroup(shard).getView().getMembersList()) {
       if (member.getDomain() == domain) {
         return member.getHost();
       }
     }
     List<Integer> hosts = listWitnessHosts(clusterState, domain);
-    return hosts.get(object % hosts.size());
+    return hosts.get(shard % hosts.size());
   }
 
   /**
    * Returns a witness that is no member, unless {@code domain} has no other host that is up. A
    * member that is cut off gets no request, and finds only the reachable members late.
    */
-  static int selectOutsideWitness(LocalClusterState clusterState, int domain, int object) {
+  static int selectOutsideWitness(LocalClusterState clusterState, int domain, int shard) {
     List<Integer> memberHosts =
-        clusterState.getGroup(object).getView().getMembersList().stream()
+        clusterState.getGroup(shard).getView().getMembersList().stream()
             .map(Member::getHost)
             .toList();
     List<Integer> hosts = listWitnessHosts(clusterState, domain, memberHosts);
-    return hosts.get(object % hosts.size());
+    return hosts.get(shard % hosts.size());
   }
 
   /**
@@ -59,10 +59,10 @@ public final class WitnessSelection {
             .count();
   }
 
-  static boolean isWitness(LocalClusterState clusterState, int host, int object) {
+  static boolean isWitness(LocalClusterState clusterState, int host, int shard) {
     int domain = clusterState.getRoster().getDomainOf(host);
-    return selectWitness(clusterState, domain, object) == host
-        || selectOutsideWitness(clusterState, domain, object) == host;
+    return selectWitness(clusterState, domain, shard) == host
+        || selectOutsideWitness(clusterState, domain, shard) == host;
   }
 
   /**

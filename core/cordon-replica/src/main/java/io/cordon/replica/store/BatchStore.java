@@ -76,7 +76,7 @@ public final class BatchStore {
   private final Map<ByteString, Long> missingHeights = new LinkedHashMap<>();
 
   /**
-   * The log orders this batch to checkpoint an idle object. Every copy has it without storing it.
+   * The log orders this batch to checkpoint an idle shard. Every copy has it without storing it.
    */
   private final StoredBatch emptyBatch;
 
@@ -87,11 +87,11 @@ public final class BatchStore {
 
   /** Indexes the batches under {@code storedKeys}, the ascending keys of {@code partition}. */
   public BatchStore(
-      Storage storage, BatchCache cache, long partition, int object, List<StorageKey> storedKeys) {
+      Storage storage, BatchCache cache, long partition, int shard, List<StorageKey> storedKeys) {
     this.storage = storage;
     this.cache = cache;
     this.partition = partition;
-    emptyContent = Batch.newBuilder().setObject(object).build();
+    emptyContent = Batch.newBuilder().setShard(shard).build();
     emptyBatch =
         new StoredBatch(MessageDigests.hashBatch(emptyContent), emptyContent, /* sequence= */ -1);
     for (StorageKey key : storedKeys) {

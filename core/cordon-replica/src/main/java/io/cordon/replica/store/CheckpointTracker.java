@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * root.
  */
 public final class CheckpointTracker {
-  /** A busy object can have 32 checkpoints ordered and not certified, and an idle one fewer. */
+  /** A busy shard can have 32 checkpoints ordered and not certified, and an idle one fewer. */
   private static final int MAX_UNLISTED_STATES = 48;
 
   /** A replay can precede the feed. Steady load was measured to keep this many states. */

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /** One copy's page store. It stays open when the copy is opened again for a replay. */
 final class CopyPages {
-  final int object;
+  final int shard;
   final CopyScrub scrub;
   final FilePageStore store;
   final StoredStates states;
@@ -21,9 +21,9 @@ final class CopyPages {
   /** The last version can then be a damaged base, which the import repairs. */
   boolean importing;
 
-  CopyPages(HostPages host, int object, FilePageStore store, StoredStates states, long nowMs) {
+  CopyPages(HostPages host, int shard, FilePageStore store, StoredStates states, long nowMs) {
     this.host = host;
-    this.object = object;
+    this.shard = shard;
     this.store = store;
     this.states = states;
     scrub = new CopyScrub(this, nowMs);

@@ -115,14 +115,14 @@ final class CopyScrub {
     knownFailureCount = pages.getFailedReadCount();
     if (failures.isEmpty()) {
       if (!damagedPositions.isEmpty()) {
-        LOG.atInfo().addKeyValue("object", pages.object).log("pages are readable again");
+        LOG.atInfo().addKeyValue("shard", pages.shard).log("pages are readable again");
       }
       damagedPositions = List.of();
       schedulePass(Pass.SLOW, nowMs + SLOW_PASS_INTERVAL_MS);
       return;
     }
     LOG.atError()
-        .addKeyValue("object", pages.object)
+        .addKeyValue("shard", pages.shard)
         .addKeyValue("record_count", failures.size())
         .addKeyValue("reason", failures.getFirst().getMessage())
         .log("pages are damaged");

@@ -28,10 +28,10 @@ public final class DiskPressure {
 
   private final Environment environment;
   private final DiskBudget budget;
-  private final Map<Integer, AdmissionInterval> intervalsByObject = new HashMap<>();
+  private final Map<Integer, AdmissionInterval> intervalsByShard = new HashMap<>();
 
   /** The smallest size of each state during the present shortage. */
-  private final Map<Integer, Long> minStateBytesByObject = new HashMap<>();
+  private final Map<Integer, Long> minStateBytesByShard = new HashMap<>();
 
   private long versionRefusalEndMs = Long.MIN_VALUE;
   private long refusalEndMs = Long.MIN_VALUE;
@@ -69,12 +69,12 @@ public final class DiskPressure {
     if (isRefusingVersions()) {
       return "the disk is short of space: the changed pages do not fit beside its reserve";
     }
-    minStateBytesByObject.clear();
+    minStateBytesByShard.clear();
     return "";
   }
 
   /**
-   * Returns whether a host that is short admits a request for {@code object} anyway, because only
+   * Returns whether a host that is short admits a request for {@code shard} anyway, because only
    * requests cause checkpoints and purge. It admits one in each interval, and further ones while
    * they shrink the state. A purge must be able to undo the state's growth during the shortage, or
    * each request could leave the reason for the next.
@@ -82,11 +82,11 @@ public final class DiskPressure {
    * @param isIdle whether the copy has answered all requests that it has admitted
    */
   public boolean admitsRequest(
-      int object, StateVersions versions, ObjectState state, long logTimeMs, boolean isIdle) {
-    long minStateBytes = minStateBytesByObject.merge(object, state.getByteCount(), Math::min);
+      int shard, StateVersions versions, ObjectState state, long logTimeMs, boolean isIdle) {
+    long minStateBytes = minStateBytesByShard.merge(shard, state.getByteCount(), Math::min);
     boolean hasExpiredData =
         versions.hasExpiredData(state, logTimeMs, state.getByteCount() - minStateBytes);
-    if (!(findInterval(object) instanceof AdmissionInterval interval)) {
+    if (!(findInterval(shard) instanceof AdmissionInterval interval)) {
       return hasExpiredData || versions.hasReclaimableVersion();
     }
     long elapsedMs = environment.getMonotonicTimeMs() - interval.lastAdmissionMs();
@@ -108,17 +108,17 @@ public final class DiskPressure {
   }
 
   /** Follows each admission of a host that is short. */
-  public void recordAdmission(int object, long stateBytes) {
+  public void recordAdmission(int shard, long stateBytes) {
     long nowMs = environment.getMonotonicTimeMs();
-    intervalsByObject.put(
-        object,
-        findInterval(object) instanceof AdmissionInterval interval
+    intervalsByShard.put(
+        shard,
+        findInterval(shard) instanceof AdmissionInterval interval
             ? new AdmissionInterval(interval.endMs(), interval.startBytes(), nowMs)
             : new AdmissionInterval(nowMs + ADMISSION_INTERVAL_MS, stateBytes, nowMs));
   }
 
-  private @Nullable AdmissionInterval findInterval(int object) {
-    AdmissionInterval interval = intervalsByObject.get(object);
+  private @Nullable AdmissionInterval findInterval(int shard) {
+    AdmissionInterval interval = intervalsByShard.get(shard);
     return interval != null && environment.getMonotonicTimeMs() < interval.endMs()
         ? interval
         : null;

@@ -43,7 +43,7 @@ final class HostPages {
   private static final int CHECKED_STORES_PER_INTERVAL = 32;
 
   /**
-   * A host that leaves purgatory deletes its copies, and gets their objects back soon afterwards.
+   * A host that leaves purgatory deletes its copies, and gets their shards back soon afterwards.
    */
   private static final long RELEASED_LIFETIME_MS = 600_000;
 
@@ -102,19 +102,19 @@ final class HostPages {
    * Reads at most the store's manifest. Returns null if the store is damaged and {@code isNeeded},
    * and replaces a damaged one that is not.
    */
-  @Nullable CopyPages openPages(long partition, int object, boolean isNeeded) {
-    CopyPages pages = tryOpenPages(partition, object, /* deletesFiles= */ false);
+  @Nullable CopyPages openPages(long partition, int shard, boolean isNeeded) {
+    CopyPages pages = tryOpenPages(partition, shard, /* deletesFiles= */ false);
     return pages != null || isNeeded
         ? pages
-        : tryOpenPages(partition, object, /* deletesFiles= */ true);
+        : tryOpenPages(partition, shard, /* deletesFiles= */ true);
   }
 
   /**
-   * Returns the store with the newest snapshot of {@code object}, if that can save a transfer much.
+   * Returns the store with the newest snapshot of {@code shard}, if that can save a transfer much.
    */
-  @Nullable CopyPages findTransferBase(int object) {
+  @Nullable CopyPages findTransferBase(int shard) {
     return Stream.concat(pagesByPartition.values().stream(), releasedPages.values().stream())
-        .filter(pages -> pages.object == object && canSaveTransfer(pages))
+        .filter(pages -> pages.shard == shard && canSaveTransfer(pages))
         .max(Comparator.comparingLong(pages -> pages.snapshotHeight))
         .orElse(null);
   }
@@ -141,7 +141,7 @@ final class HostPages {
     new TreeMap<>(releasedPages)
         .forEach(
             (partition, pages) -> {
-              if (lacksSpace || !pages.equals(findTransferBase(pages.object))) {
+              if (lacksSpace || !pages.equals(findTransferBase(pages.shard))) {
                 deleteReleasedPages(partition);
               }
             });
@@ -178,7 +178,7 @@ final class HostPages {
     }
   }
 
-  private @Nullable CopyPages tryOpenPages(long partition, int object, boolean deletesFiles) {
+  private @Nullable CopyPages tryOpenPages(long partition, int shard, boolean deletesFiles) {
     try {
       if (deletesFiles) {
         directory.deleteStore(partition);
@@ -189,7 +189,7 @@ final class HostPages {
           _ ->
               new CopyPages(
                   this,
-                  object,
+                  shard,
                   store,
                   new StoredStates(store, nodeCache),
                   environment.getMonotonicTimeMs()));

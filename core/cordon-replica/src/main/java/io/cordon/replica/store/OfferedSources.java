@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The hosts that have offered one candidate its object's state. Nothing proves an offer, so each
+ * The hosts that have offered one candidate its shard's state. Nothing proves an offer, so each
  * domain has one at a time, and hostile hosts cannot take most of a download's requests.
  */
 public final class OfferedSources {

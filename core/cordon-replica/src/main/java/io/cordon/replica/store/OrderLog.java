@@ -142,14 +142,14 @@ public final class OrderLog {
         && detachedEntries.get(lastHeight + 1) instanceof OrderEntry entry
         && storage.isWritable()
         && positions.size() < MAX_POSITIONS) {
-      checkOrderHash(entry.getObject(), lastHeight, lastOrderHash, entry.getPreviousOrderHash());
+      checkOrderHash(entry.getShard(), lastHeight, lastOrderHash, entry.getPreviousOrderHash());
       forked = abandonsStoredBatch(entry);
       if (!forked) {
         appendEntry(entry);
       }
     }
     if (head != null && findOrderHash(head.getHeight()) instanceof ByteString orderHash) {
-      checkOrderHash(head.getObject(), head.getHeight(), orderHash, head.getOrderHash());
+      checkOrderHash(head.getShard(), head.getHeight(), orderHash, head.getOrderHash());
       if (!forked) {
         confirmedHeight = Math.max(confirmedHeight, head.getHeight());
       }
@@ -158,11 +158,10 @@ public final class OrderLog {
 
   /** Both hashes come from commits, so they differ only if the log has forked. */
   private static void checkOrderHash(
-      int object, long height, ByteString storedHash, ByteString feedHash) {
+      int shard, long height, ByteString storedHash, ByteString feedHash) {
     if (!storedHash.equals(feedHash)) {
       throw new HistoryConflictException(
-          "the stored order of object %d contradicts the log at height %d"
-              .formatted(object, height));
+          "the stored order of shard %d contradicts the log at height %d".formatted(shard, height));
     }
   }
 

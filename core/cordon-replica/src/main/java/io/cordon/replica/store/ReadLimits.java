@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The heights of one object whose requests each host may read. A host that has left the group needs
+ * The heights of one shard whose requests each host may read. A host that has left the group needs
  * the batches up to a settled checkpoint of a later view, to verify it before it deletes its copy.
  */
 final class ReadLimits {

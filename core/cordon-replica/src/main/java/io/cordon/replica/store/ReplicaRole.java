@@ -54,7 +54,7 @@ public final class ReplicaRole {
     this.store = store;
   }
 
-  /** {@code newHeadHeight} is the object's height in the commit that has {@code newGroup}. */
+  /** {@code newHeadHeight} is the shard's height in the commit that has {@code newGroup}. */
   public void updateGroup(Group newGroup, long newHeadHeight) {
     headHeight = newHeadHeight;
     if (!newGroup.equals(group)) {
@@ -284,7 +284,7 @@ public final class ReplicaRole {
     replicas.forEach(replica -> recentPeers.set(replica.getHost()));
   }
 
-  /** Returns the other hosts that should have the object's data, members first. */
+  /** Returns the other hosts that should have the shard's data, members first. */
   public List<Integer> listSourceHosts(int localHost) {
     List<Integer> hosts = listOtherHosts(holders, localHost);
     hosts.addAll(listOtherHosts(group.getFormerMembersList(), localHost));
@@ -317,8 +317,8 @@ public final class ReplicaRole {
     return hasGroup() ? group.getCheckpointsList().getLast() : store.getRecord().getOrigin();
   }
 
-  public int getObject() {
-    return store.getRecord().getObject();
+  public int getShard() {
+    return store.getRecord().getShard();
   }
 
   public long getReplicaId() {

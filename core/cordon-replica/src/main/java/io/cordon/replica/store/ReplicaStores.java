@@ -79,17 +79,17 @@ public final class ReplicaStores {
 
   private ReplicaStore openStore(
       long partition, ReplicaRecord record, Map<Long, List<StorageKey>> batchKeys) {
-    int object = record.getObject();
+    int shard = record.getShard();
     return new ReplicaStore(
         environment,
         partition,
         record,
-        new SnapshotStore(snapshotStorage, pages, snapshotCounter, partition, object),
+        new SnapshotStore(snapshotStorage, pages, snapshotCounter, partition, shard),
         new BatchStore(
             logStorage,
             batchCache,
             partition,
-            object,
+            shard,
             batchKeys.getOrDefault(partition, List.of())));
   }
 
@@ -109,7 +109,7 @@ public final class ReplicaStores {
             partition,
             ReplicaRecord.newBuilder()
                 .setFormatVersion(ReplicaStore.FORMAT_VERSION)
-                .setObject(manifest.getObject())
+                .setShard(manifest.getShard())
                 .setOrigin(manifest.getCheckpoint())
                 .build());
       }

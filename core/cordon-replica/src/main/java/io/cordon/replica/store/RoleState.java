@@ -18,7 +18,7 @@ public enum RoleState {
   /** The feed has not shown the group since the copy was opened or took its id. */
   UNKNOWN,
 
-  /** A learner whose copy the log does not know to be complete. It only follows the object. */
+  /** A learner whose copy the log does not know to be complete. It only follows the shard. */
   CANDIDATE,
 
   /** A learner that is bound to this complete copy. It votes, endorses and reports. */

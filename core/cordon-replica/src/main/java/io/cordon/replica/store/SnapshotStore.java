@@ -34,7 +34,7 @@ public final class SnapshotStore {
   private final LongConsumer snapshotCounter;
   private final Storage storage;
   private final long partition;
-  private final int object;
+  private final int shard;
   private @Nullable SnapshotManifest manifest;
   private long durableHeight = -1;
 
@@ -43,15 +43,14 @@ public final class SnapshotStore {
       HostPages hostPages,
       LongConsumer snapshotCounter,
       long partition,
-      int object) {
+      int shard) {
     this.storage = storage;
     this.hostPages = hostPages;
     this.snapshotCounter = snapshotCounter;
     this.partition = partition;
-    this.object = object;
+    this.shard = shard;
     manifest = readManifest(storage, partition);
-    pages =
-        hostPages.openPages(partition, object, /* isNeeded= */ manifest != null && !isChunked());
+    pages = hostPages.openPages(partition, shard, /* isNeeded= */ manifest != null && !isChunked());
     if (manifest != null) {
       long height = manifest.getCheckpoint().getHeight();
       storage.sync(() -> setDurableHeight(height));
@@ -121,7 +120,7 @@ public final class SnapshotStore {
 
   /**
    * With {@code mayUseBase}, the import starts from what an interrupted one has saved, or from
-   * another of the host's stores of the object, if there is one. After {@code onFailure}, it has to
+   * another of the host's stores of the shard, if there is one. After {@code onFailure}, it has to
    * start again.
    */
   public StateImport startImport(ByteString root, boolean mayUseBase, Runnable onFailure) {
@@ -129,7 +128,7 @@ public final class SnapshotStore {
     if (mayUseBase && !getPages().store.listRoots().isEmpty()) {
       base = getPages();
     } else if (mayUseBase && getPages().store.isNew()) {
-      base = hostPages.findTransferBase(object);
+      base = hostPages.findTransferBase(shard);
     }
     return new StateImport(getPages(), root, base, onFailure);
   }
@@ -140,7 +139,7 @@ public final class SnapshotStore {
     SnapshotManifest.Builder next =
         SnapshotManifest.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
-            .setObject(object)
+            .setShard(shard)
             .setCheckpoint(checkpoint);
     if (header != null) {
       next.setHeader(header);

@@ -79,7 +79,7 @@ public final class BaseStateLoader {
       transitionTo(DataState.OPENING);
       snapshots.openState(base.getStateRoot(), this::acceptState, this::handleUnreadableSnapshot);
     } else if (mayHaveStateFile()) {
-      ChunkReader file = context.initialStates.openState(role.getObject());
+      ChunkReader file = context.initialStates.openState(role.getShard());
       importChunk(startImport(DataState.IMPORTING), _ -> file, /* index= */ 0);
     } else {
       startDownload();
@@ -119,10 +119,10 @@ public final class BaseStateLoader {
   /** The file can have been missing or incomplete on every host, so that no peer has the state. */
   private void checkStateFile() {
     nextFileCheckMs = context.getNowMs() + FILE_CHECK_INTERVAL_MS;
-    int object = role.getObject();
+    int shard = role.getShard();
     context.importQueue.addJob(
-        object,
-        () -> context.initialStates.hasState(object, base.getStateRoot()),
+        shard,
+        () -> context.initialStates.hasState(shard, base.getStateRoot()),
         hasState -> {
           if (hasState && isDownloadStalled()) {
             abortLoading(DataState.PENDING);
@@ -181,8 +181,8 @@ public final class BaseStateLoader {
   private void transitionTo(DataState next) {
     Invariants.checkInvariant(
         dataState.canTransitionTo(next),
-        "the data of object %d cannot change from %s to %s",
-        role.getObject(),
+        "the data of shard %d cannot change from %s to %s",
+        role.getShard(),
         dataState,
         next);
     dataState = next;
@@ -239,7 +239,7 @@ public final class BaseStateLoader {
   private void importChunk(StateImport target, IntFunction<ChunkReader> readers, int index) {
     ChunkReader reader = readers.apply(index);
     context.importQueue.addJob(
-        role.getObject(),
+        role.getShard(),
         () -> readChunk(reader, index),
         chunk -> {
           if (dataState == DataState.IMPORTING) {
@@ -255,7 +255,7 @@ public final class BaseStateLoader {
           StateChunk.verifyChunk(base.getStateRoot(), index, reader.readNextChunk()));
     } catch (IOException | InvalidMessageException e) {
       LOG.atWarn()
-          .addKeyValue("object", role.getObject())
+          .addKeyValue("shard", role.getShard())
           .addKeyValue("reason", e.toString())
           .log("no valid initial state file; fetching the state from peers");
       return Optional.empty();

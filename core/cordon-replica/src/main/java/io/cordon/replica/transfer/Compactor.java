@@ -21,7 +21,7 @@ public final class Compactor {
   /** History stays this long for peers that were paused or restarted. */
   static final long MIN_RETENTION_MS = 15_000;
 
-  /** The feed can omit a retired copy's entries until it learns that the host holds the object. */
+  /** The feed can omit a retired copy's entries until it learns that the host holds the shard. */
   private static final long RETIRED_EXPIRY_MARGIN_MS = 60_000;
 
   /** Bounds the configurations that a replay decodes. */

@@ -144,7 +144,7 @@ public final class HistoryFetcher {
         || !context.environment.getLogStorage().isWritable()) {
       return;
     }
-    HistoryRequest.Builder request = HistoryRequest.newBuilder().setObject(role.getObject());
+    HistoryRequest.Builder request = HistoryRequest.newBuilder().setShard(role.getShard());
     if (gap != null && context.getNowMs() >= gapRetryAtMs) {
       gapRetryAtMs = getRetryTimeMs(gapAttemptCount++);
       request.setFirstHeight(gap.firstHeight()).setLastHeight(gap.lastHeight());
@@ -185,7 +185,7 @@ public final class HistoryFetcher {
         && !Views.hasQuorum(role.getGroup().getView())
         && gap.lastHeight() > role.getGroup().getSettledHeight()) {
       OrderQuery.Builder query = OrderQuery.newBuilder().setSequence(QUERY_SEQUENCE);
-      query.addObjectsBuilder().setObject(role.getObject()).setKnownHeight(gap.firstHeight() - 1);
+      query.addShardsBuilder().setShard(role.getShard()).setKnownHeight(gap.firstHeight() - 1);
       context.outputs.sendOrderQuery(query.build());
     }
   }

@@ -446,7 +446,7 @@ final class StateDownload {
   private void sendRequest(Source source, ChunkRequest.Builder request) {
     source.pinnedAtMs = context.getNowMs();
     request
-        .setObject(role.getObject())
+        .setShard(role.getShard())
         .setHeight(checkpoint.getHeight())
         .setStateRoot(checkpoint.getStateRoot());
     context.outbox.sendTransfer(

@@ -47,7 +47,7 @@ public final class TransferQuotas {
     BACKGROUND
   }
 
-  private record Requester(int host, int object) {}
+  private record Requester(int host, int shard) {}
 
   private final ReplicaContext context;
   private final DomainLimiter repeatLimiter =
@@ -66,8 +66,8 @@ public final class TransferQuotas {
   }
 
   /** Returns the height above which entries are free, and records that {@code height} is served. */
-  public long advanceServedHeight(int host, int object, long height) {
-    Requester requester = new Requester(host, object);
+  public long advanceServedHeight(int host, int shard, long height) {
+    Requester requester = new Requester(host, shard);
     long servedHeight = servedHeights.get(requester) instanceof Long known ? known : 0;
     servedHeights.put(requester, Math.max(servedHeight, height));
     return servedHeight;

@@ -10,17 +10,17 @@ class ProofBudgetTest {
   private final ProofBudget budget = new ProofBudget();
 
   @Test
-  void objectsWithARecentInvalidProofShareTheirDomainsPenalty() {
+  void shardsWithARecentInvalidProofShareTheirDomainsPenalty() {
     long nowMs = ProofBudget.PENALTY_SCOPE_MS;
-    budget.recordInvalidProof(DOMAIN, /* object= */ 0, /* nowMs= */ 0);
-    budget.recordInvalidProof(DOMAIN, /* object= */ 1, nowMs - ProofBudget.PENALTY_MS);
-    assertThat(budget.isPenalized(DOMAIN, /* object= */ 1, nowMs)).isFalse();
+    budget.recordInvalidProof(DOMAIN, /* shard= */ 0, /* nowMs= */ 0);
+    budget.recordInvalidProof(DOMAIN, /* shard= */ 1, nowMs - ProofBudget.PENALTY_MS);
+    assertThat(budget.isPenalized(DOMAIN, /* shard= */ 1, nowMs)).isFalse();
 
-    budget.recordInvalidProof(DOMAIN, /* object= */ 2, nowMs);
+    budget.recordInvalidProof(DOMAIN, /* shard= */ 2, nowMs);
 
-    assertThat(budget.isPenalized(DOMAIN, /* object= */ 0, nowMs)).isFalse();
-    assertThat(budget.isPenalized(DOMAIN, /* object= */ 1, nowMs)).isTrue();
-    assertThat(budget.isPenalized(DOMAIN, /* object= */ 2, nowMs)).isTrue();
-    assertThat(budget.isPenalized(DOMAIN + 1, /* object= */ 2, nowMs)).isFalse();
+    assertThat(budget.isPenalized(DOMAIN, /* shard= */ 0, nowMs)).isFalse();
+    assertThat(budget.isPenalized(DOMAIN, /* shard= */ 1, nowMs)).isTrue();
+    assertThat(budget.isPenalized(DOMAIN, /* shard= */ 2, nowMs)).isTrue();
+    assertThat(budget.isPenalized(DOMAIN + 1, /* shard= */ 2, nowMs)).isFalse();
   }
 }

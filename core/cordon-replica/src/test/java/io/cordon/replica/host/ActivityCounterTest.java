@@ -47,7 +47,7 @@ class ActivityCounterTest {
 
   private void recordBatch(int object, long logTimeMs, int... clients) {
     counter.recordBatch(
-        OrderEntry.newBuilder().setObject(object).setLogTimeMs(logTimeMs).build(), clients, NOW_MS);
+        OrderEntry.newBuilder().setShard(object).setLogTimeMs(logTimeMs).build(), clients, NOW_MS);
   }
 
   private HostActivity createReport(long logTimeMs) {

@@ -6,7 +6,7 @@ import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.ClusterUpdate;
-import io.cordon.protocol.proto.FrozenObject;
+import io.cordon.protocol.proto.FrozenShard;
 import io.cordon.protocol.proto.GlobalState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class FreezeStoreTest {
   @Test
   void anAcknowledgedFreezeHoldsWhileTheFeedReplaysEarlierCommits() {
     FreezeStore freezes = startProcess();
-    applyCommit(10, FrozenObject.newBuilder().setFreezeId(1).build());
+    applyCommit(10, FrozenShard.newBuilder().setFreezeId(1).build());
     assertThat(freezes.acknowledgeFreeze(0)).as("acknowledgement before the sync").isEmpty();
     cluster.runForMs(1_000);
     assertThat(freezes.acknowledgeFreeze(0)).isPresent();
@@ -41,11 +41,11 @@ class FreezeStoreTest {
     return freezes;
   }
 
-  private void applyCommit(long commitIndex, FrozenObject... frozenObjects) {
+  private void applyCommit(long commitIndex, FrozenShard... frozenShards) {
     clusterState.applyUpdate(
         ClusterUpdate.newBuilder()
             .setCommitIndex(commitIndex)
-            .setGlobalState(GlobalState.newBuilder().addAllFrozenObjects(List.of(frozenObjects)))
+            .setGlobalState(GlobalState.newBuilder().addAllFrozenShards(List.of(frozenShards)))
             .build());
   }
 }

@@ -88,8 +88,8 @@ class OutboxTest {
     int maxCount =
         MessageBounds.getMaxCount(
             ReplicaMessage.getDescriptor(), ReplicaMessage.BATCHES_FIELD_NUMBER);
-    for (int object = 0; object < maxCount + 3; object++) {
-      Batch batch = Batch.newBuilder().setObject(object).build();
+    for (int shard = 0; shard < maxCount + 3; shard++) {
+      Batch batch = Batch.newBuilder().setShard(shard).build();
       outbox.sendBatch(
           List.of(1, 2, 3, 4),
           batch,

@@ -71,6 +71,6 @@ class DominantSendersTest {
   private static ClientCall createCall(long connectionId, int client) {
     ClientMessage.Builder message = ClientMessage.newBuilder();
     message.getRequestBuilder().getRequestBuilder().setClient(client);
-    return new ClientCall(new Connection(connectionId), message.build(), 0, _ -> {});
+    return new ClientCall(new Connection(connectionId), message.build(), 0, 0, _ -> {});
   }
 }

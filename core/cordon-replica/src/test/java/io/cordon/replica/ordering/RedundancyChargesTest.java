@@ -17,7 +17,7 @@ class RedundancyChargesTest {
   }
 
   @Test
-  void repeatingFiftyRoundsOfABusyObjectCostsOnlyTheMinimum() {
+  void repeatingFiftyRoundsOfABusyShardCostsOnlyTheMinimum() {
     IntStream.range(0, 200).forEach(_ -> charges.recordUsefulBatch(32));
 
     assertThat(IntStream.range(0, 25).map(_ -> charges.chargeBatch(64))).containsOnly(3);

@@ -14,8 +14,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.host.ActivityCounter;
 import io.cordon.replica.proto.HostActivity;
@@ -95,8 +95,8 @@ public final class ActivityAggregator {
   }
 
   /** Call this once for each object. */
-  public void addObject(View view, ObjectLearners learners) {
-    int object = view.getObject();
+  public void addObject(View view, ShardLearners learners) {
+    int object = view.getShard();
     List<Integer> holders = new ArrayList<>(learners.getCompleteHostsList());
     view.getMembersList().forEach(member -> holders.add(member.getHost()));
     List<HostActivity> reports =
@@ -233,8 +233,7 @@ public final class ActivityAggregator {
 
   private static ReplicaStatus findReplica(HostActivity report, int object) {
     return report.getReplicasList().stream()
-        .filter(
-            replica -> replica.getObject() == object && !ReplicaPhase.RETIRED.isPhaseOf(replica))
+        .filter(replica -> replica.getShard() == object && !ReplicaPhase.RETIRED.isPhaseOf(replica))
         .findFirst()
         .orElse(ReplicaStatus.getDefaultInstance());
   }

@@ -227,13 +227,13 @@ final class ClusterPage {
                 group.getCandidatesCount() == 0
                     ? ""
                     : "; learners: " + model.formatHosts(group.getCandidatesList()));
-    String text = Integer.toString(view.getObject());
+    String text = Integer.toString(view.getShard());
     String state = model.classifyGroup(group);
     addCell(
         text,
         state.equals("healthy") && !model.isLogRunning() ? "stalled" : state,
         tooltip,
-        PageModel.createObjectLink(view.getObject()));
+        PageModel.createObjectLink(view.getShard()));
   }
 
   private void addCell(String text, String state, String tooltip, HtmlWriter.Link link) {

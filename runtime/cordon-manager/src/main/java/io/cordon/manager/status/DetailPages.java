@@ -105,8 +105,7 @@ final class DetailPages {
             group.getView().getMembersList().stream(), group.getCandidatesList().stream())
         .map(
             member ->
-                new PlacedReplica(
-                    group.getView().getObject(), member, describeRole(group, member)));
+                new PlacedReplica(group.getView().getShard(), member, describeRole(group, member)));
   }
 
   /** The phase is known for this host's replicas only. SPARE would repeat a learner's role. */

@@ -127,7 +127,7 @@ final class HealthSummary {
       addFinding(
           Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
     }
-    int frozenCount = overview.globalState().getFrozenObjectsCount();
+    int frozenCount = overview.globalState().getFrozenShardsCount();
     if (frozenCount > 0) {
       addFinding(Severity.NOT_SERVING, "Frozen objects, which refuse requests: " + frozenCount);
     }

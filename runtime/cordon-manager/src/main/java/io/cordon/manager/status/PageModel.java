@@ -7,8 +7,8 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CompleteLearner;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.PurgatoryEntry;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -138,7 +138,7 @@ final class PageModel {
   ClusterActivity aggregateActivity() {
     ActivityAggregator aggregator = new ActivityAggregator(roster, overview.activity());
     for (Group group : overview.groups()) {
-      ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+      ShardLearners.Builder learners = ShardLearners.newBuilder();
       for (Member learner : group.getCandidatesList()) {
         if (isCompleteLearner(group, learner)) {
           learners.addCompleteHosts(learner.getHost());

@@ -8,8 +8,8 @@ import io.cordon.manager.status.ClusterActivity.ClientLoad;
 import io.cordon.manager.status.ClusterActivity.HostLoad;
 import io.cordon.manager.status.ClusterActivity.ObjectLoad;
 import io.cordon.node.ActivityReports;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.proto.HostActivity;
 import java.util.HashMap;
@@ -93,10 +93,10 @@ class ActivityAggregatorTest {
   void anIncompleteLearnerShowsItsProgress() {
     incompleteHost = 39;
     HostActivity.Builder report = HostActivity.newBuilder();
-    report.addReplicasBuilder().setObject(1).setPhase("retired").setExecutedHeight(395);
+    report.addReplicasBuilder().setShard(1).setPhase("retired").setExecutedHeight(395);
     report
         .addReplicasBuilder()
-        .setObject(1)
+        .setShard(1)
         .setPhase("catching-up")
         .setExecutedHeight(4)
         .setOrderedHeight(9);
@@ -134,8 +134,8 @@ class ActivityAggregatorTest {
             new ActivityReports(
                 Parameters.getDefaultInstance(), id -> Optional.of("client-" + id), reports));
     for (int object = 0; object < 2; object++) {
-      View.Builder view = View.newBuilder().setObject(object).setReplicaCount(7);
-      ObjectLearners.Builder learners = ObjectLearners.newBuilder();
+      View.Builder view = View.newBuilder().setShard(object).setReplicaCount(7);
+      ShardLearners.Builder learners = ShardLearners.newBuilder();
       for (int host = 20 * object; host < 20 * (object + 1); host++) {
         if (view.getMembersCount() < 7) {
           view.addMembersBuilder().setHost(host);

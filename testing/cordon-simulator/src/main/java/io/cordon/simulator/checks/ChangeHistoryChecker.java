@@ -86,7 +86,7 @@ public final class ChangeHistoryChecker {
     BitSet missing = (BitSet) expected.clone();
     missing.andNot(heightsByObject.get(object));
     for (ReplicaStatus copy : listCopies(host)) {
-      if (copy.getObject() == object
+      if (copy.getShard() == object
           && copy.getChangeHistory() != ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED
           && (!missing.isEmpty()
               || copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)) {
@@ -102,13 +102,13 @@ public final class ChangeHistoryChecker {
     for (ReplicaStatus copy : listCopies(host)) {
       if (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE) {
         long height = Math.min(readSnapshotHeight(host, copy), copy.getExecutedHeight());
-        BitSet missing = listChangeHeights(copy.getObject()).get(0, (int) height + 1);
-        missing.andNot(heightsByObject.get(copy.getObject()));
+        BitSet missing = listChangeHeights(copy.getShard()).get(0, (int) height + 1);
+        missing.andNot(heightsByObject.get(copy.getShard()));
         Invariant.CHANGE_HISTORY_IS_DURABLE.checkCondition(
             missing.isEmpty(),
             "host %d reports the complete history of object %d, but lacks the blocks at heights %s",
             host.getIndex(),
-            copy.getObject(),
+            copy.getShard(),
             missing);
       }
     }
@@ -144,7 +144,7 @@ public final class ChangeHistoryChecker {
           host.getLogStorage().get(key) instanceof ByteString record
               && Messages.parseTrusted(ReplicaRecord.parser(), record).getReplicaId()
                   != copy.getReplicaId();
-      if (snapshot.getObject() == copy.getObject() && !isOtherCopy) {
+      if (snapshot.getShard() == copy.getShard() && !isOtherCopy) {
         height = Math.max(height, snapshot.getCheckpoint().getHeight());
       }
     }

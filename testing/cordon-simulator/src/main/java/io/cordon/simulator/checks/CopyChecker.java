@@ -167,7 +167,7 @@ final class CopyChecker {
     BitSet holders = new BitSet();
     hostsByItem.getOrDefault(item, List.of()).forEach(holders::set);
     for (Snapshot snapshot : snapshots) {
-      if (snapshot.manifest.getObject() == item.object
+      if (snapshot.manifest.getShard() == item.object
           && snapshot.manifest.getCheckpoint().getHeight() >= height) {
         holders.set(snapshot.host);
       }
@@ -188,7 +188,7 @@ final class CopyChecker {
     return switch (table) {
       case REPLICA_BATCHES, ENDORSED_BATCHES, PROPOSED_BATCHES -> {
         Batch batch = Messages.parseTrusted(Batch.parser(), value);
-        yield new Item(batch.getObject(), MessageDigests.hashBatch(batch));
+        yield new Item(batch.getShard(), MessageDigests.hashBatch(batch));
       }
       case REPLICA_ORDER ->
           createItem(Messages.parseTrusted(StoredEntry.parser(), value).getEntry());
@@ -198,6 +198,6 @@ final class CopyChecker {
   }
 
   private static Item createItem(OrderEntry entry) {
-    return new Item(entry.getObject(), MessageDigests.hashOrderEntry(entry));
+    return new Item(entry.getShard(), MessageDigests.hashOrderEntry(entry));
   }
 }

@@ -91,7 +91,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
   }
 
   private void checkView(View view) {
-    View previous = currentViews.put(view.getObject(), view);
+    View previous = currentViews.put(view.getShard(), view);
     BitSet domains = new BitSet();
     for (Member member : view.getMembersList()) {
       int domain = state.getRoster().getDomainOf(member.getHost());
@@ -99,7 +99,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
           domain == member.getDomain() && !domains.get(domain),
           "view %d of object %d has a second or mislabelled member in domain %d",
           view.getNumber(),
-          view.getObject(),
+          view.getShard(),
           domain);
       domains.set(domain);
       if (previous == null) {
@@ -117,7 +117,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
                         || view.getNumber() == view.getStartTimeMs() * Restarts.VIEWS_PER_MS))),
         "view %d of object %d has too many members or does not follow the previous view",
         view.getNumber(),
-        view.getObject());
+        view.getShard());
   }
 
   private void checkJoin(Member member) {

@@ -96,7 +96,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
     blocks.forEach(this::addVotes);
     for (GroupUpdate update : effects.update().getGroupsList()) {
       emptyBatchDigests.add(
-          addBatch(Batch.newBuilder().setObject(update.getHead().getObject()).build()));
+          addBatch(Batch.newBuilder().setShard(update.getHead().getShard()).build()));
       for (OrderEntry entry : update.getEntriesList()) {
         appendEntry(entry, effects.update().getActiveTimeMs());
       }
@@ -148,13 +148,13 @@ final class ObjectHistories implements ReferenceLog.Listener {
   }
 
   View getView(OrderEntry entry) {
-    View view = views.get(new ViewKey(entry.getObject(), entry.getView()));
+    View view = views.get(new ViewKey(entry.getShard(), entry.getView()));
     if (view == null) {
       throw new InvariantViolation(
           Invariant.VALID_VIEW,
           "height %d of object %d names view %d, which is not in the history",
           entry.getHeight(),
-          entry.getObject(),
+          entry.getShard(),
           entry.getView());
     }
     return view;
@@ -184,7 +184,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
             Invariant.DURABLE_BEFORE_VOTE,
             "no correct host stored the batch at height %d of object %d",
             next.entry.getHeight(),
-            next.entry.getObject());
+            next.entry.getShard());
       }
       replay.executeBatch(next.entry, batch);
     }
@@ -206,7 +206,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
     for (ManagementRecord record : records) {
       if (record.hasViewChange()) {
         View view = record.getViewChange().getView();
-        views.put(new ViewKey(view.getObject(), view.getNumber()), view);
+        views.put(new ViewKey(view.getShard(), view.getNumber()), view);
         for (Member member : view.getMembersList()) {
           if (memberIds.add(member.getReplicaId())) {
             placedReplicas.put(
@@ -241,7 +241,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
             .filter(
                 voter ->
                     voter.getHost() == host
-                        && ReplicaIds.getObject(voter.getReplicaId()) == batch.getObject())
+                        && ReplicaIds.getShard(voter.getReplicaId()) == batch.getShard())
             .map(
                 voter ->
                     Vote.newBuilder()
@@ -272,13 +272,13 @@ final class ObjectHistories implements ReferenceLog.Listener {
         votingCount >= requiredCount || emptyBatchDigests.contains(entry.getBatchDigest()),
         "height %d of object %d is ordered with the votes of %d domains, expected %d",
         entry.getHeight(),
-        entry.getObject(),
+        entry.getShard(),
         votingCount,
         requiredCount);
   }
 
   private void appendEntry(OrderEntry entry, long activeTimeMs) {
-    int object = entry.getObject();
+    int object = entry.getShard();
     List<Position> history = positions.get(object);
     ByteString previousHash =
         history.isEmpty() ? cluster.computeInitialOrderHash(object) : history.getLast().orderHash;

@@ -50,7 +50,7 @@ public final class OutcomeChecker {
     signatures.checkSameHeader(receipt.getHeader(), "a receipt");
     Result expected = histories.findResult(request);
     Invariant.RECEIPT_MATCHES_REPLAY.checkCondition(
-        result.equals(expected) && receipt.getHeader().getObject() == request.getObject(),
+        result.equals(expected) && receipt.getHeader().getShard() == request.getObject(),
         "object %d certified %s, but the replay has %s",
         request.getObject(),
         result,
@@ -76,13 +76,13 @@ public final class OutcomeChecker {
   private void checkSigners(Receipt receipt) {
     ResultHeader header = receipt.getHeader();
     ObjectHistories.Position position =
-        histories.findPosition(header.getObject(), header.getHeight());
+        histories.findPosition(header.getShard(), header.getHeight());
     if (position == null || !position.orderHash().equals(header.getOrderHash())) {
       throw new InvariantViolation(
           Invariant.ONE_BATCH_PER_HEIGHT,
           "a receipt has another order at height %d of object %d",
           header.getHeight(),
-          header.getObject());
+          header.getShard());
     }
     checkQuorum(receipt, position.entry());
   }
@@ -104,7 +104,7 @@ public final class OutcomeChecker {
         signerCount >= ObjectHistories.computeQuorum(view),
         "a receipt for height %d of object %d has %d signers of its view, expected %d",
         header.getHeight(),
-        header.getObject(),
+        header.getShard(),
         signerCount,
         ObjectHistories.computeQuorum(view));
   }

@@ -190,7 +190,7 @@ public final class RecoveryChecker {
 
   private boolean isComplete(Group group, Member copy) {
     SimulatedHost host = cluster.getHost(copy.getHost());
-    long headHeight = state.getHead(group.getView().getObject()).getHeight();
+    long headHeight = state.getHead(group.getView().getShard()).getHeight();
     return (group.getView().getMembersList().contains(copy)
             || (Views.findCompleteLearner(group, copy.getReplicaId())
                     instanceof CompleteLearner learner
@@ -248,7 +248,7 @@ public final class RecoveryChecker {
   private long countSpareDomains(View view, IntPredicate eligibleHost) {
     return cluster.getHosts().stream()
         .filter(host -> isAvailable(host) && eligibleHost.test(host.getIndex()))
-        .filter(host -> hasCapacity(host.getIndex(), view.getObject()))
+        .filter(host -> hasCapacity(host.getIndex(), view.getShard()))
         .mapToInt(SimulatedHost::getDomain)
         .distinct()
         .filter(domain -> view.getMembersList().stream().noneMatch(m -> m.getDomain() == domain))

@@ -104,7 +104,7 @@ final class SequentialReplay {
     long remainingMs = request.getDeadlineMs() - entry.getLogTimeMs();
     return remainingMs >= 0
         && remainingMs <= cluster.getParameters().getMaxRequestLifetimeMs()
-        && request.getObject() == entry.getObject()
+        && request.getObject() == entry.getShard()
         && !request.getRequestId().isEmpty()
         && request.getRequestId().size() <= Limits.MAX_REQUEST_ID_BYTES
         && request.getPayload().size() <= Limits.MAX_REQUEST_PAYLOAD_BYTES
@@ -202,7 +202,7 @@ final class SequentialReplay {
 
     @Override
     public int getObjectIndex() {
-      return entry.getObject();
+      return entry.getShard();
     }
 
     @Override

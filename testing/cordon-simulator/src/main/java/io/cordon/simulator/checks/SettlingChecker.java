@@ -43,7 +43,7 @@ final class SettlingChecker implements ReferenceLog.Listener {
   public void onCommit(List<DomainBlock> blocks, CommitEffects effects) {
     blocks.forEach(this::recordStatements);
     for (GroupUpdate update : effects.update().getGroupsList()) {
-      int object = update.getHead().getObject();
+      int object = update.getHead().getShard();
       long height = state.getGroup(object).getSettledHeight();
       if (height > settledHeights[object]) {
         checkHolders(object, height);
@@ -71,7 +71,7 @@ final class SettlingChecker implements ReferenceLog.Listener {
   }
 
   private void recordHeight(long replicaId, int domain, long height) {
-    statedHeights.merge(new Copy(ReplicaIds.getObject(replicaId), domain), height, Math::max);
+    statedHeights.merge(new Copy(ReplicaIds.getShard(replicaId), domain), height, Math::max);
   }
 
   private long sumCapacity(Roster roster) {

@@ -71,7 +71,7 @@ final class SignatureChecker {
 
   void checkHeader(int host, SignedHeader signed) {
     ResultHeader header = signed.getHeader();
-    Height height = new Height(header.getObject(), header.getHeight());
+    Height height = new Height(header.getShard(), header.getHeight());
     ObjectHistories.Position position = histories.findPosition(height.object, height.height);
     if (position == null
         || !position.orderHash().equals(header.getOrderHash())
@@ -98,7 +98,7 @@ final class SignatureChecker {
 
   /** Checks that {@code header} equals every header that a correct host signed at its height. */
   void checkSameHeader(ResultHeader header, String source) {
-    Height height = new Height(header.getObject(), header.getHeight());
+    Height height = new Height(header.getShard(), header.getHeight());
     Invariant.ONE_HEADER_PER_HEIGHT.checkCondition(
         headers.computeIfAbsent(height, _ -> header).equals(header),
         "%s has another header at %s than a correct host signed earlier",
@@ -110,7 +110,7 @@ final class SignatureChecker {
    * Checks that correct hosts report the real order, and one root for each start and order hash.
    */
   void checkReport(int host, CheckpointReport report) {
-    Height height = new Height(ReplicaIds.getObject(report.getReplicaId()), report.getHeight());
+    Height height = new Height(ReplicaIds.getShard(report.getReplicaId()), report.getHeight());
     Invariant.ONE_BATCH_PER_HEIGHT.checkCondition(
         histories.findPosition(height.object, height.height)
                 instanceof ObjectHistories.Position position

@@ -88,7 +88,7 @@ public final class VoteChecker {
     long startActiveTimeMs = Math.max(firstUpdateActiveTimeMs, placed.startActiveTimeMs());
     long requiredHeight =
         histories.findHeightAt(
-            ReplicaIds.getObject(replicaId), startActiveTimeMs - MAX_LAG_ACTIVE_MS);
+            ReplicaIds.getShard(replicaId), startActiveTimeMs - MAX_LAG_ACTIVE_MS);
     long executedHeight = executedHeights.applyAsLong(replicaId);
     Invariant.CAUGHT_UP_BEFORE_VOTE.checkCondition(
         executedHeight >= requiredHeight,

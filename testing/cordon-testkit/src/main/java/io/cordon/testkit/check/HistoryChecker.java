@@ -81,8 +81,8 @@ public final class HistoryChecker {
         addHosts(record.getMembershipChange().getMembership());
       } else if (record.hasViewChange()) {
         View view = record.getViewChange().getView();
-        minReplicaCounts[view.getObject()] =
-            Math.min(minReplicaCounts[view.getObject()], view.getReplicaCount());
+        minReplicaCounts[view.getShard()] =
+            Math.min(minReplicaCounts[view.getShard()], view.getReplicaCount());
       }
     }
   }

@@ -79,12 +79,12 @@ final class HistoryFormatter {
 
   private List<String> describeView(ViewChange change) {
     View view = change.getView();
-    View previous = views.put(view.getObject(), view);
+    View previous = views.put(view.getShard(), view);
     if (previous == null) {
       return List.of();
     }
     List<String> events = new ArrayList<>();
-    String prefix = "object " + view.getObject() + ": ";
+    String prefix = "object " + view.getShard() + ": ";
     String suffix = " (%d of %d members)".formatted(view.getMembersCount(), view.getReplicaCount());
     for (Removal removal : change.getRemovalsList()) {
       String verb = removal.getCause() == Cause.CAUSE_DISPLACED ? " is displaced" : " is convicted";

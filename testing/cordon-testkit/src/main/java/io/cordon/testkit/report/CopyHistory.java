@@ -67,15 +67,15 @@ final class CopyHistory {
       case MEMBERSHIP_CHANGE -> roster = new Roster(record.getMembershipChange().getMembership());
       case VIEW_CHANGE -> {
         View view = record.getViewChange().getView();
-        views.put(view.getObject(), view);
+        views.put(view.getShard(), view);
         for (Member member : view.getMembersList()) {
-          getCompletionTimesMs(view.getObject()).remove(member.getReplicaId());
+          getCompletionTimesMs(view.getShard()).remove(member.getReplicaId());
         }
       }
       case CANDIDATE_CHANGE -> {
         if (record.getCandidateChange().getCancelled()) {
           removeLearner(
-              record.getCandidateChange().getObject(),
+              record.getCandidateChange().getShard(),
               record.getCandidateChange().getCandidate(),
               timeMs);
         }
@@ -83,9 +83,9 @@ final class CopyHistory {
       case LEARNER_CHANGE -> {
         LearnerChange change = record.getLearnerChange();
         if (change.getComplete()) {
-          getCompletionTimesMs(change.getObject()).put(change.getLearner().getReplicaId(), timeMs);
+          getCompletionTimesMs(change.getShard()).put(change.getLearner().getReplicaId(), timeMs);
         } else {
-          removeLearner(change.getObject(), change.getLearner(), timeMs);
+          removeLearner(change.getShard(), change.getLearner(), timeMs);
         }
       }
       default -> {}
@@ -99,7 +99,7 @@ final class CopyHistory {
   }
 
   private boolean hasAllCopies(View view) {
-    return view.getMembersCount() + getCompletionTimesMs(view.getObject()).size()
+    return view.getMembersCount() + getCompletionTimesMs(view.getShard()).size()
         >= Copies.getCopyCount(parameters, roster, view.getReplicaCount());
   }
 

@@ -36,7 +36,7 @@ final class ManagementChecker {
     return history.getViewsByObject().values().stream()
         .flatMap(List::stream)
         .filter(span -> countCompromised(span) >= Views.getQuorum(span.view()))
-        .map(span -> span.view().getObject())
+        .map(span -> span.view().getShard())
         .collect(Collectors.toCollection(TreeSet::new));
   }
 

@@ -53,7 +53,7 @@ public final class ManagementHistory {
   }
 
   private void addView(View view, long startMs) {
-    List<ViewSpan> views = viewsByObject.computeIfAbsent(view.getObject(), _ -> new ArrayList<>());
+    List<ViewSpan> views = viewsByObject.computeIfAbsent(view.getShard(), _ -> new ArrayList<>());
     if (!views.isEmpty()) {
       ViewSpan previous = views.removeLast();
       views.add(new ViewSpan(previous.view(), previous.startMs(), startMs));

@@ -71,10 +71,10 @@ public final class RecoveryAnalysis {
       View view = record.getViewChange().getView();
       long timeMs = record.getLogTimeMs();
       Deque<Conviction> vacancies =
-          vacanciesByObject.computeIfAbsent(view.getObject(), _ -> new ArrayDeque<>());
+          vacanciesByObject.computeIfAbsent(view.getShard(), _ -> new ArrayDeque<>());
       for (Removal removal : record.getViewChange().getRemovalsList()) {
         if (!PLANNED_CAUSES.contains(removal.getCause())) {
-          vacancies.addLast(new Conviction(view.getObject(), timeMs, findFault(removal, timeMs)));
+          vacancies.addLast(new Conviction(view.getShard(), timeMs, findFault(removal, timeMs)));
           convictions.add(vacancies.getLast());
         }
       }

@@ -64,7 +64,7 @@ public record Sanction(long atMs, String host, @Nullable Integer object, String 
             new Sanction(
                 atMs,
                 history.getHostName(removal.getMember().getHost()),
-                record.getViewChange().getView().getObject(),
+                record.getViewChange().getView().getShard(),
                 formatCause(removal.getCause())));
       }
     }

@@ -254,7 +254,7 @@ class StatusPageIT {
 
   /** Object 8 has exactly a quorum, and object 9 one member less. */
   private static Group createGroup(int object) {
-    View.Builder view = View.newBuilder().setObject(object).setReplicaCount(7);
+    View.Builder view = View.newBuilder().setShard(object).setReplicaCount(7);
     int memberCount = object == 8 ? 5 : object == 9 ? 4 : 7;
     for (int index = 0; index < memberCount; index++) {
       view.addMembers(Member.newBuilder().setHost((object * 7 + index * 11) % 390));

@@ -5,7 +5,7 @@ import io.cordon.client.CordonClient;
 import io.cordon.client.History;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.operator.ChangeContext;
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
 import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.protocol.ClusterIdentity;
@@ -111,7 +111,7 @@ public record ChangeChecks(boolean force) {
     List<String> blockers =
         check.listRemovalBlockers(
             current,
-            object -> context.objects().get(object).view(),
+            object -> context.shards().get(object).view(),
             context.globalState(),
             statuses,
             isRemoved);
@@ -173,7 +173,7 @@ public record ChangeChecks(boolean force) {
               context.roster(),
               context.globalState(),
               context.clients(),
-              context.objects(),
+              context.shards(),
               context.roster().getActiveDomains(),
               context.quorumEndsEpochs()));
       return false;
@@ -299,13 +299,13 @@ public record ChangeChecks(boolean force) {
             .toList();
 
     GroupTransitions transitions = new GroupTransitions(roster, validators);
-    List<ObjectStatus> objects = new ArrayList<>();
+    List<ShardStatus> objects = new ArrayList<>();
     for (int object = 0; object < state.getObjectCount(); object++) {
       View view = state.getView(object);
       long height = state.getHead(object).getHeight();
       // Only the log knows which entries are markers.
       objects.add(
-          new ObjectStatus(
+          new ShardStatus(
               view,
               height,
               /* minRestoreHeight= */ 0,

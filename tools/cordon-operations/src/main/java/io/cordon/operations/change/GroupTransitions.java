@@ -27,7 +27,7 @@ public final class GroupTransitions {
   }
 
   public int getTargetCount(View view) {
-    return streamReports(view.getObject())
+    return streamReports(view.getShard())
         .map(GroupTransition::getTargetCount)
         .filter(targetCount -> targetCount > view.getReplicaCount())
         .sorted(Comparator.reverseOrder())
@@ -74,6 +74,6 @@ public final class GroupTransitions {
   private static Map<Integer, GroupTransition> indexByObject(HostStatus status) {
     return status.getGroupTransitionsList().stream()
         .collect(
-            Collectors.toMap(GroupTransition::getObject, report -> report, (first, _) -> first));
+            Collectors.toMap(GroupTransition::getShard, report -> report, (first, _) -> first));
   }
 }

@@ -2,7 +2,7 @@ package io.cordon.operations.change;
 
 import io.cordon.backup.NewerCopies;
 import io.cordon.cluster.operator.ChangeContext;
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -42,12 +42,12 @@ public final class RunningCopyChecks {
         statuses.entrySet().stream()
             .filter(entry -> !roster.isActiveHost(entry.getKey()))
             .flatMap(entry -> entry.getValue().getReplicasList().stream())
-            .map(ReplicaStatus::getObject)
+            .map(ReplicaStatus::getShard)
             .filter(object -> !change.getAllowLossOfObjectsList().contains(object))
             .collect(Collectors.toSet());
-    for (ObjectStatus object : context.objects()) {
+    for (ShardStatus object : context.shards()) {
       // Without a quorum, the log's checks pass only if the change restores the object.
-      if (affectedObjects.contains(object.view().getObject()) && Views.hasQuorum(object.view())) {
+      if (affectedObjects.contains(object.view().getShard()) && Views.hasQuorum(object.view())) {
         validateRemainingMembers(object.view(), roster, statuses);
       }
     }
@@ -103,7 +103,7 @@ public final class RunningCopyChecks {
             context.roster(),
             context.globalState().toBuilder().addAllDownHosts(downHosts).build(),
             context.clients(),
-            context.objects(),
+            context.shards(),
             context.runningDomains(),
             context.quorumEndsEpochs())
         .validateChange(change);
@@ -117,7 +117,7 @@ public final class RunningCopyChecks {
       RestoreObject restore = action.getRestoreObject();
       if (restore.hasBackupHeight()) {
         try {
-          NewerCopies.checkNoMember(context.objects().get(restore.getObject()).view());
+          NewerCopies.checkNoMember(context.shards().get(restore.getObject()).view());
           NewerCopies.checkNoNewerCopy(
               context.roster(), statuses, restore.getObject(), restore.getBackupHeight());
         } catch (IOException e) {
@@ -168,7 +168,7 @@ public final class RunningCopyChecks {
     if (runningCount < requiredCount) {
       throw new InvalidMessageException(
           "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with change prepare --allow-loss %d",
-          runningCount, view.getObject(), requiredCount, view.getObject());
+          runningCount, view.getShard(), requiredCount, view.getShard());
     }
   }
 

@@ -28,7 +28,7 @@ public final class PlanReport {
   public PlanReport(Roster roster, Placement placement) {
     this.roster = roster;
     views = placement.getInitialViews();
-    holders = views.stream().map(view -> placement.listInitialHolders(view.getObject())).toList();
+    holders = views.stream().map(view -> placement.listInitialHolders(view.getShard())).toList();
   }
 
   public ObjectNode buildReport(List<Integer> coalitionSizes, boolean exhaustive) {
@@ -51,9 +51,9 @@ public final class PlanReport {
     ArrayNode groups = report.putArray("groups");
     for (View view : views) {
       ObjectNode group =
-          groups.addObject().put("object", view.getObject()).put("quorum", Views.getQuorum(view));
+          groups.addObject().put("object", view.getShard()).put("quorum", Views.getQuorum(view));
       List<String> hostNames =
-          holders.get(view.getObject()).stream()
+          holders.get(view.getShard()).stream()
               .map(holder -> roster.getHost(holder.getHost()).getName())
               .toList();
       group.set("hosts", Json.convertToTree(hostNames.subList(0, view.getMembersCount())));

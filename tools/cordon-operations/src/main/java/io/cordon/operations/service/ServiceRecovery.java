@@ -8,7 +8,7 @@ import io.cordon.client.ReceiptHeights;
 import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
@@ -59,7 +59,7 @@ public final class ServiceRecovery {
     OperatorChange.Builder change =
         OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
     for (int object : objects) {
-      long freezeId = FrozenObjects.getFreezeId(state.getGlobalState(), object);
+      long freezeId = FrozenShards.getFreezeId(state.getGlobalState(), object);
       change
           .addActionsBuilder()
           .setAbandonHeights(
@@ -120,7 +120,7 @@ public final class ServiceRecovery {
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
       History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
-      if (FrozenObjects.getFreezeId(history.state().getGlobalState(), object) != freezeId) {
+      if (FrozenShards.getFreezeId(history.state().getGlobalState(), object) != freezeId) {
         throw new IOException(
             "freeze %d of object %d has ended; run the command again".formatted(freezeId, object));
       }
@@ -143,7 +143,7 @@ public final class ServiceRecovery {
         .filter(
             entry ->
                 entry.getValue().getReplicasList().stream()
-                    .anyMatch(copy -> copy.getObject() == object))
+                    .anyMatch(copy -> copy.getShard() == object))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -165,7 +165,7 @@ public final class ServiceRecovery {
   /** Without a freeze, a captured group can get a receipt while operators sign. */
   private AbandonHeights planUnfrozenAbandonment(
       Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
-    int object = order.currentView().getObject();
+    int object = order.currentView().getShard();
     return planAbandonment(
         order,
         assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption),

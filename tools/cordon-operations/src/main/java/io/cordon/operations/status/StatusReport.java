@@ -10,7 +10,7 @@ import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
-import io.cordon.protocol.FrozenObjects;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -21,9 +21,9 @@ import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectLearners;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
+import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class StatusReport {
       for (Member member : state.getView(object).getMembersList()) {
         replicaCountsByHost.merge(member.getHost(), 1, Integer::sum);
       }
-      ObjectLearners learners = Views.getLearners(globalState, object);
+      ShardLearners learners = Views.getLearners(globalState, object);
       Stream.of(
               learners.getCompleteHostsList(),
               learners.getIncompleteHostsList(),
@@ -106,8 +106,8 @@ final class StatusReport {
       for (int object = 0; object < cluster.getObjectCount(); object++) {
         if (selectedObject == null || selectedObject == object) {
           groups.add(describeGroup(state, object));
-          if (FrozenObjects.isFrozen(globalState, object)) {
-            problems.add(FrozenObjects.describeFreeze(object));
+          if (FrozenShards.isFrozen(globalState, object)) {
+            problems.add(FrozenShards.describeFreeze(object));
           }
           if (logRunning && !globalState.getTimeUnconfirmed()) {
             explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
@@ -283,12 +283,12 @@ final class StatusReport {
   }
 
   private void addLearners(ObjectNode group, View view) {
-    ObjectLearners learners = Views.getLearners(globalState, view.getObject());
+    ShardLearners learners = Views.getLearners(globalState, view.getShard());
     int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
     int targetCount = Math.max(view.getReplicaCount(), learners.getTargetReplicaCount());
     int expectedCount = Copies.getCopyCount(cluster.getParameters(), roster, targetCount);
     if (learners.getLacksHolders()) {
-      problems.add(Copies.describeMissingHolders(view.getObject(), roster));
+      problems.add(Copies.describeMissingHolders(view.getShard(), roster));
     }
     ArrayNode entries =
         group
@@ -343,7 +343,7 @@ final class StatusReport {
         : Optional.of(
             "object %d cannot certify requests: %d members serve, and its quorum is %d; %s"
                 .formatted(
-                    view.getObject(),
+                    view.getShard(),
                     servingCount,
                     Views.getQuorum(view),
                     String.join("; ", reasons)));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.operator.ChangeContext;
-import io.cordon.cluster.operator.ChangeContext.ObjectStatus;
+import io.cordon.cluster.operator.ChangeContext.ShardStatus;
 import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
@@ -166,8 +166,8 @@ class RunningCopyChecksTest {
   }
 
   private void validateChange() throws InvalidMessageException {
-    ObjectStatus object =
-        new ObjectStatus(
+    ShardStatus object =
+        new ShardStatus(
             view, 0, 0, 0, view.getReplicaCount(), List.of(), RedundancyLoss.getDefaultInstance());
     ChangeContext context =
         new ChangeContext(

@@ -9,7 +9,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.GlobalState;
-import io.cordon.protocol.proto.ObjectLearners;
+import io.cordon.protocol.proto.ShardLearners;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LearnerStatusTest {
   @Test
   void aGroupBelowTheSizeThatOperatorsAskedForLacksACopy() throws InvalidMessageException {
-    JsonNode report = buildReport(ObjectLearners.newBuilder().setTargetReplicaCount(4));
+    JsonNode report = buildReport(ShardLearners.newBuilder().setTargetReplicaCount(4));
 
     assertThat(report.path("copies_complete").asBoolean()).isFalse();
     assertThat(
@@ -31,7 +31,7 @@ class LearnerStatusTest {
 
   @Test
   void aSuccessorIsListedAndUsesTheCapacityOfItsHost() throws InvalidMessageException {
-    JsonNode report = buildReport(ObjectLearners.newBuilder().addSuccessorHosts(1));
+    JsonNode report = buildReport(ShardLearners.newBuilder().addSuccessorHosts(1));
 
     assertThat(report.at("/groups/0/learners/0/host")).isEqualTo(report.at("/hosts/1/name"));
     assertThat(report.at("/hosts/1/copy_count").asInt()).isEqualTo(1);
@@ -40,10 +40,10 @@ class LearnerStatusTest {
 
   @Test
   void anObjectThatWaitsForHoldersIsAProblem() throws InvalidMessageException {
-    JsonNode report = buildReport(ObjectLearners.newBuilder().setLacksHolders(true));
+    JsonNode report = buildReport(ShardLearners.newBuilder().setLacksHolders(true));
 
     assertThat(report.path("problems").valueStream().map(JsonNode::asText))
-        .anyMatch(problem -> problem.startsWith("object 0 refuses requests until 2 domains"));
+        .anyMatch(problem -> problem.startsWith("shard 0 refuses requests until 2 domains"));
   }
 
   @ParameterizedTest
@@ -72,7 +72,7 @@ class LearnerStatusTest {
     assertThat(check.listWarnings()).hasSize(1 - expectedCount);
   }
 
-  private static JsonNode buildReport(ObjectLearners.Builder learners)
+  private static JsonNode buildReport(ShardLearners.Builder learners)
       throws InvalidMessageException {
     TestCluster cluster =
         TestCluster.newBuilder()

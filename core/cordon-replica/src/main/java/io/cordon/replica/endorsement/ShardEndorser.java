@@ -14,10 +14,10 @@ import io.cordon.protocol.proto.EndorserResults;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.proto.ObjectQuery;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ShardQuery;
 import io.cordon.replica.changes.ChangeHistory;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.BatchRequest;
@@ -32,11 +32,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one object's heights from its members' proofs, and signs the headers. Every input is
+ * Executes one shard's heights from its members' proofs, and signs the headers. Every input is
  * checked against the {@link TrustedChain}, so no invented state or batch reaches the service. Each
  * height executes once, whoever asks.
  */
-final class ObjectEndorser {
+final class ShardEndorser {
   /** An overloaded endorser that dropped its backlog sooner would have all of it sent again. */
   private static final long MAX_WAIT_MS = 10_000;
 
@@ -73,7 +73,7 @@ final class ObjectEndorser {
   private final ReplicaContext context;
   private final ChangeHistory changes;
   private final ProofBudget budget;
-  private final int object;
+  private final int shard;
   private final TrustedChain chain = new TrustedChain();
   private final TreeMap<Key, WaitingProof> proofs = new TreeMap<>(Key.ORDER);
 
@@ -84,7 +84,7 @@ final class ObjectEndorser {
   private final Runnable configCallback = this::advanceRequests;
   private Group group = Group.getDefaultInstance();
 
-  /** The feed carries the object's entries, which it does from the host's next heartbeat on. */
+  /** The feed carries the shard's entries, which it does from the host's next heartbeat on. */
   private boolean followed;
 
   private @Nullable PartialCopy copy;
@@ -95,17 +95,17 @@ final class ObjectEndorser {
   private long lastQueryMs = Long.MIN_VALUE / 2;
   private long lastReportMs = Long.MIN_VALUE / 2;
 
-  ObjectEndorser(
+  ShardEndorser(
       ReplicaContext context,
       ChangeHistory changes,
       ProofBudget budget,
       ProposalBudget proposalBudget,
-      int object) {
+      int shard) {
     this.context = context;
     this.changes = changes;
     this.budget = budget;
-    this.object = object;
-    batches = new EndorsedBatches(context, object);
+    this.shard = shard;
+    batches = new EndorsedBatches(context, shard);
     storageVoter = new StorageVoter(context, proposalBudget, chain, batches);
     lastRequestMs = context.getNowMs();
   }
@@ -223,8 +223,8 @@ final class ObjectEndorser {
   void advanceRequests() {
     // The log may be about to abandon a height, or may have done so in an entry that is missing
     // here.
-    if (context.isSigningSuspended(object)
-        || chain.getHeadHeight() < context.clusterState.getHead(object).getHeight()) {
+    if (context.isSigningSuspended(shard)
+        || chain.getHeadHeight() < context.clusterState.getHead(shard).getHeight()) {
       return;
     }
     Key endKey = new Key(chain.getHeadHeight(), Integer.MAX_VALUE, 0);
@@ -309,18 +309,18 @@ final class ObjectEndorser {
   private void sendQuery(long minIntervalMs) {
     if (context.getNowMs() - lastQueryMs >= minIntervalMs) {
       lastQueryMs = context.getNowMs();
-      ObjectQuery.Builder query =
-          ObjectQuery.newBuilder()
-              .setObject(object)
+      ShardQuery.Builder query =
+          ShardQuery.newBuilder()
+              .setShard(shard)
               .setKnownHeight(Math.max(0, chain.getHeadHeight()));
       context.outputs.sendOrderQuery(
-          OrderQuery.newBuilder().setSequence(Endorser.QUERY_SEQUENCE).addObjects(query).build());
+          OrderQuery.newBuilder().setSequence(Endorser.QUERY_SEQUENCE).addShards(query).build());
     }
   }
 
   private @Nullable Key findProofKey(long height) {
     return listProofs(height).keySet().stream()
-        .filter(key -> !budget.isPenalized(key.domain(), object, context.getNowMs()))
+        .filter(key -> !budget.isPenalized(key.domain(), shard, context.getNowMs()))
         .findFirst()
         .orElse(null);
   }
@@ -351,10 +351,10 @@ final class ObjectEndorser {
 
   private MissingProofs describeMissingProofs(Key key, long missingHeight) {
     MissingProofs.Builder missing =
-        MissingProofs.newBuilder().setObject(object).setHeight(missingHeight);
+        MissingProofs.newBuilder().setShard(shard).setHeight(missingHeight);
     long baseHeight = getBaseHeight(missingHeight);
     // A self-contained proof rules out that the sender's last one failed for a lack of nodes here.
-    if (!budget.hasSentInvalidProof(key.domain(), object, context.getNowMs())) {
+    if (!budget.hasSentInvalidProof(key.domain(), shard, context.getNowMs())) {
       missing.setReusableHeightCount(missingHeight - baseHeight);
     }
     proofs.tailMap(new Key(missingHeight + 1, 0, 0)).entrySet().stream()
@@ -392,7 +392,7 @@ final class ObjectEndorser {
           try {
             Batch batch =
                 abandoned
-                    ? Batch.newBuilder().setObject(object).build()
+                    ? Batch.newBuilder().setShard(shard).build()
                     : EndorsedBatches.decodeBatch(entry, proof);
             Service service =
                 context
@@ -422,7 +422,7 @@ final class ObjectEndorser {
         outcome -> finishTask(started, outcome));
   }
 
-  /** A call that hangs blocks the object only until operators abandon its height or restore it. */
+  /** A call that hangs blocks the shard only until operators abandon its height or restore it. */
   private boolean isExecuting() {
     return task != null
         && chain.findEntry(task.height()) != null
@@ -433,7 +433,7 @@ final class ObjectEndorser {
     task = finished.equals(task) ? null : task;
     if (outcome == Failure.INVALID_PROOF) {
       context.metrics.rejectedItems.accept(1);
-      budget.recordInvalidProof(finished.domain(), object, context.getNowMs());
+      budget.recordInvalidProof(finished.domain(), shard, context.getNowMs());
     } else if (!(outcome instanceof Execution execution)) {
       nextExecutionMs = context.getNowMs() + ProofBudget.PENALTY_MS;
     } else if (chain.addHeader(execution.header(), finished.abandoned(), finished.previousRoot())) {

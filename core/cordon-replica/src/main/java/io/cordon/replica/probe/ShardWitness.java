@@ -7,8 +7,8 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemberStatus;
-import io.cordon.protocol.proto.ObjectQuery;
-import io.cordon.protocol.proto.ObjectStatus;
+import io.cordon.protocol.proto.ShardQuery;
+import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.Demand;
@@ -28,12 +28,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A witness's probes and handovers for one object. */
-final class ObjectWitness {
+/** A witness's probes and handovers for one shard. */
+final class ShardWitness {
   /** A member whose oldest demanded item exceeds its allowance by {@code overdueMs}. */
   record LateMember(MemberStatus status, long overdueMs) {}
 
-  private final int object;
+  private final int shard;
   private final ProbeContext context;
   private final ProbeClock clock;
   private final WitnessBudget budget;
@@ -53,20 +53,20 @@ final class ObjectWitness {
 
   private long renumberedHeight;
 
-  ObjectWitness(
-      int object,
+  ShardWitness(
+      int shard,
       ProbeContext context,
       ProbeClock clock,
       WitnessBudget budget,
       AnswerValidator validator,
       Consumer<Member> deliveryListener) {
-    this.object = object;
+    this.shard = shard;
     this.context = context;
     this.clock = clock;
     this.budget = budget;
     this.validator = validator;
-    diskSpaceProofs = new DiskSpaceProofValidator(object, context, clock);
-    stopClaims = new StopClaims(object, context, clock, budget);
+    diskSpaceProofs = new DiskSpaceProofValidator(shard, context, clock);
+    stopClaims = new StopClaims(shard, context, clock, budget);
     this.deliveryListener = deliveryListener;
   }
 
@@ -106,10 +106,10 @@ final class ObjectWitness {
     for (SignedHeader header : answer.getHeadersList()) {
       Set<Integer> requesterHosts = probe.getRequesterHosts(header.getHeader().getHeight());
       if (!requesterHosts.isEmpty()) {
-        if (!validator.isValidHeader(object, accused, header, renumberedHeight)) {
+        if (!validator.isValidHeader(shard, accused, header, renumberedHeight)) {
           // This host's feed can lag behind the member's.
           if (!Views.isFutureView(
-              context.clusterState().getGroup(object), header.getHeader().getView())) {
+              context.clusterState().getGroup(shard), header.getHeader().getView())) {
             probe.recordInvalidAnswer();
           }
           return;
@@ -142,10 +142,10 @@ final class ObjectWitness {
   }
 
   /** Returns the query whose answer {@link #applyStatus} takes. */
-  ObjectQuery createQuery() {
+  ShardQuery createQuery() {
     queriedRequests.putAll(newRequests);
     newRequests.clear();
-    ObjectQuery.Builder query = ObjectQuery.newBuilder().setObject(object);
+    ShardQuery.Builder query = ShardQuery.newBuilder().setShard(shard);
     Stream.concat(
             queriedRequests.values().stream().flatMap(request -> request.getBatchesList().stream()),
             probesByReplica.values().stream().flatMap(probe -> probe.listBatches().stream()))
@@ -156,14 +156,14 @@ final class ObjectWitness {
         .flatMap(handover -> handover.prepareQuery().stream())
         .distinct()
         .forEach(query::addHeights);
-    return query.addAllRootObjects(diskSpaceProofs.prepareQuery()).build();
+    return query.addAllRootShards(diskSpaceProofs.prepareQuery()).build();
   }
 
   /** Sends the demands that are due, and returns the members that are late. */
-  List<LateMember> applyStatus(ObjectStatus status) {
+  List<LateMember> applyStatus(ShardStatus status) {
     renumberedHeight = status.getRenumberedHeight();
     diskSpaceProofs.applyRoots(status.getCertifiedStateRootsList());
-    handoversByReplica.keySet().removeIf(id -> context.findReplica(object, id) == null);
+    handoversByReplica.keySet().removeIf(id -> context.findReplica(shard, id) == null);
     handoversByReplica.forEach((id, handover) -> advanceHandover(id, handover, status));
     // This precedes the requests, so that none can continue an item whose tally was evicted.
     for (MemberStatus member : status.getMembersList()) {
@@ -219,7 +219,7 @@ final class ObjectWitness {
             && probe.getReplyOverdueMs(0) > 0);
   }
 
-  private void applyRequest(int requesterHost, ProbeRequest request, ObjectStatus status) {
+  private void applyRequest(int requesterHost, ProbeRequest request, ShardStatus status) {
     Map<MemberStatus, Demand> demands = new LinkedHashMap<>();
     for (MemberStatus member : status.getMembersList()) {
       Probe probe = getProbe(member);
@@ -233,7 +233,7 @@ final class ObjectWitness {
     if (!demands.isEmpty()
         && budget.tryChargeDemands(requesterHost, demands.values())
         && request.getBatchesList().stream()
-            .allMatch(batch -> Reservations.isValidBatch(context, object, batch))) {
+            .allMatch(batch -> Reservations.isValidBatch(context, shard, batch))) {
       demands.forEach((member, demand) -> getProbe(member).addItems(demand, requesterHost, member));
     }
   }
@@ -245,24 +245,24 @@ final class ObjectWitness {
 
   private void acceptGap(int host, SignedGap signed) {
     long replicaId = signed.getGap().getReplicaId();
-    if (context.findReplica(object, replicaId) instanceof Member replica
+    if (context.findReplica(shard, replicaId) instanceof Member replica
         && replica.getHost() == host) {
       handoversByReplica
           .computeIfAbsent(
-              replicaId, _ -> new Handover(clock, gap -> context.isValidGap(object, gap)))
+              replicaId, _ -> new Handover(clock, gap -> context.isValidGap(shard, gap)))
           .acceptGap(signed);
     }
   }
 
-  private long getExtensionMs(MemberStatus member, ObjectStatus status) {
+  private long getExtensionMs(MemberStatus member, ShardStatus status) {
     return handoversByReplica.get(member.getMember().getReplicaId()) instanceof Handover handover
         ? handover.getExtensionMs(member.getReportedHeight() >= status.getCertifiedHeight())
         : 0;
   }
 
-  private void advanceHandover(long replicaId, Handover handover, ObjectStatus status) {
+  private void advanceHandover(long replicaId, Handover handover, ShardStatus status) {
     handover.applyStatus(status, replicaId);
-    if (context.findReplica(object, replicaId) instanceof Member recipient) {
+    if (context.findReplica(shard, replicaId) instanceof Member recipient) {
       List<MemberStatus> members = new ArrayList<>(status.getMembersList());
       Collections.shuffle(members, context.host().environment().getRandom());
       handover.demandBatches(
@@ -276,10 +276,10 @@ final class ObjectWitness {
     ByteString digest = MessageDigests.hashBatch(batch);
     handoversByReplica.forEach(
         (replicaId, handover) -> {
-          if (batch.getObject() == object
+          if (batch.getShard() == shard
               && Batches.isWithinLimits(batch)
               && handover.acceptBatch(digest)
-              && context.findReplica(object, replicaId) instanceof Member recipient) {
+              && context.findReplica(shard, replicaId) instanceof Member recipient) {
             recordDelivery(voter);
             context.sendMessage(
                 recipient.getHost(), ProbeMessage.newBuilder().addRelayedBatches(batch));
@@ -299,7 +299,7 @@ final class ObjectWitness {
     for (Demand part : DemandRules.splitDemand(demand)) {
       context.sendMessage(
           accused.getHost(),
-          ProbeMessage.newBuilder().addDemands(part.toBuilder().setObject(object)));
+          ProbeMessage.newBuilder().addDemands(part.toBuilder().setShard(shard)));
     }
   }
 }
