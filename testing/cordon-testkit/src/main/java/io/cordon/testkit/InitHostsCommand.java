@@ -1,6 +1,5 @@
 package io.cordon.testkit;
 
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.files.TextFiles;
 import io.cordon.setup.ClusterDirectory;
 import io.cordon.setup.ClusterInitializer;
@@ -98,9 +97,7 @@ final class InitHostsCommand implements Callable<Integer> {
           .addMaintenanceClients()
           .setInitialStateRoots(preload.parseStateRoots())
           .setPinnedDomains(pinnedDomains)
-          .setParameters(
-              Scenario.overrideParameters(
-                  Limits.createDefaultParameters(spec.getObjectCount()), parameters));
+          .setParameters(Scenario.overrideParameters(ClusterSpec.DEFAULT_PARAMETERS, parameters));
       ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory.path);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());

@@ -30,17 +30,19 @@ final class NewClusterReport {
             .put("domain_count", roster.getDomainCount())
             .put("host_count", roster.getHostCount())
             .put("object_count", cluster.getObjectCount())
+            .put("shard_count", cluster.getInitialShards().size())
             .put("max_faulty_domains", roster.getMaxFaulty())
             .set("warnings", Json.convertToTree(warnings));
     List<String> lines = new ArrayList<>();
     lines.add(
-        "Wrote %s: %d domains (f = %d), %d hosts, %d objects."
+        "Wrote %s: %d domains (f = %d), %d hosts, %d objects in %d shards."
             .formatted(
                 directory.getRoot(),
                 roster.getDomainCount(),
                 roster.getMaxFaulty(),
                 roster.getHostCount(),
-                cluster.getObjectCount()));
+                cluster.getObjectCount(),
+                cluster.getInitialShards().size()));
     lines.add("Cluster id: " + report.path("cluster_id").asText());
     warnings.forEach(warning -> lines.add("Warning: " + warning));
     output.printReport(report, lines);

@@ -28,6 +28,12 @@ final class SpecOptions {
   @Nullable Integer objectCount;
 
   @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "The number of shards, also with --spec. Default: follows from the hosts.")
+  @Nullable Integer shardCount;
+
+  @Option(
       names = "--replicas",
       split = ",",
       paramLabel = "N",
@@ -62,6 +68,11 @@ final class SpecOptions {
   }
 
   ClusterSpec readSpec(boolean readsService) throws InvalidFileException {
+    ClusterSpec spec = readFileOrCounts(readsService);
+    return shardCount == null ? spec : spec.setShardCount(shardCount);
+  }
+
+  private ClusterSpec readFileOrCounts(boolean readsService) throws InvalidFileException {
     if (specFile != null) {
       if (hasCountOptions()) {
         throw new IllegalArgumentException("--spec cannot be combined with the count options");

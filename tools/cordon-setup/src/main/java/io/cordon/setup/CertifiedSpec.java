@@ -1,6 +1,9 @@
 package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.InitialShard;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
@@ -50,6 +53,10 @@ public record CertifiedSpec(
     int domainCount = listTrustedDomains().size();
     List<Integer> counts =
         replicaCounts.stream().map(count -> Math.min(count, domainCount)).toList();
+    // A cluster from before shards never chose their number, so its successor gets the default.
+    if (ProtocolFeature.SHARDS.isEnabled(genesis.getFormatVersion())) {
+      spec.put("shards", Math.max(countInitialShards(), Set.copyOf(counts).size()));
+    }
     spec.put("replicas", Set.copyOf(counts).size() == 1 ? counts.getFirst() : counts);
     spec.put(
         "pinned_domains",
@@ -132,12 +139,23 @@ public record CertifiedSpec(
         .getAllFields()
         .forEach((field, value) -> fields.put(field.getName(), value));
     fields.remove("spare_count");
+    // The default follows the successor's shards.
+    fields.remove(
+        "checkpoint_interval_ms",
+        Limits.createDefaultParameters(countInitialShards()).getCheckpointIntervalMs());
     return fields;
+  }
+
+  private int countInitialShards() {
+    return InitialShard.listShards(genesis).size();
   }
 
   private Map<String, Object> describeDomain(int domain) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("name", roster.getDomain(domain).getName());
+    if (!roster.getDomain(domain).getSite().isEmpty()) {
+      fields.put("site", roster.getDomain(domain).getSite());
+    }
     fields.put("standbys", roster.getStandbys(domain).size());
     fields.put(
         "hosts",

@@ -38,6 +38,12 @@ public final class ClusterSpec {
 
   public static final String DEFAULT_SERVICE_NAME = "prescriptions";
 
+  /**
+   * The genesis gets a {@code checkpoint_interval_ms} that follows its shards, unless one is set.
+   */
+  public static final Parameters DEFAULT_PARAMETERS =
+      Limits.DEFAULT_PARAMETERS.toBuilder().clearCheckpointIntervalMs().build();
+
   static final String LOOPBACK_ADDRESS = "127.0.0.1";
   static final int DEFAULT_PORT = 7400;
   private static final int MAX_LOOPBACK_ROUND_INTERVAL_MS = 200;
@@ -53,8 +59,12 @@ public final class ClusterSpec {
           null);
   private boolean hasExplicitService;
   boolean needsChangefeedClient;
-  Parameters parameters = Limits.DEFAULT_PARAMETERS;
+  Parameters parameters = DEFAULT_PARAMETERS;
   int objectCount;
+
+  /** 0 selects the default, which follows from the hosts. */
+  int shardCount;
+
   List<Integer> replicaCounts = List.of();
   List<String> pinnedDomains = List.of();
   List<ByteString> initialStateRoots = List.of();
@@ -66,6 +76,7 @@ public final class ClusterSpec {
   int standbyCount;
 
   final Map<String, Integer> standbyCountsByDomain = new HashMap<>();
+  final Map<String, String> sitesByDomain = new HashMap<>();
 
   /** Domains are numbered in the order of their first hosts. */
   final List<HostSpec> hosts = new ArrayList<>();
@@ -102,7 +113,7 @@ public final class ClusterSpec {
     spec.replicaCounts = List.copyOf(replicaCounts);
     spec.addLoopbackHosts(domainCount, hostsPerDomain, DEFAULT_PORT);
     spec.addClients("client", clientCount, List.of(Role.ROLE_REGISTER, Role.ROLE_DISPENSE), 0);
-    spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain, objectCount);
+    spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain);
     return spec;
   }
 
@@ -110,8 +121,7 @@ public final class ClusterSpec {
    * Slows the rounds of a cluster that shares this machine, so that the log alone does not use all
    * its cores: in each round, every standby processes a block of every domain.
    */
-  private static Parameters computeLoopbackParameters(
-      int domainCount, int hostsPerDomain, int objectCount) {
+  private static Parameters computeLoopbackParameters(int domainCount, int hostsPerDomain) {
     // A follower costs about half as much as a validator, because it verifies no signatures.
     int blockCount = domainCount * domainCount * (hostsPerDomain < 3 ? 1 : 2);
     int intervalMs =
@@ -119,11 +129,17 @@ public final class ClusterSpec {
             blockCount / Runtime.getRuntime().availableProcessors(),
             Limits.DEFAULT_PARAMETERS.getRoundIntervalMs(),
             MAX_LOOPBACK_ROUND_INTERVAL_MS);
-    return Limits.createDefaultParameters(objectCount).toBuilder()
+    return DEFAULT_PARAMETERS.toBuilder()
         .setRoundIntervalMs(intervalMs)
         .setIdleRoundIntervalMs(
             Math.max(intervalMs, Limits.DEFAULT_PARAMETERS.getIdleRoundIntervalMs()))
         .build();
+  }
+
+  public ClusterSpec setShardCount(int count) {
+    checkCount("shards", count, objectCount);
+    shardCount = count;
+    return this;
   }
 
   public ClusterSpec setPinnedDomains(List<String> domainNames) {

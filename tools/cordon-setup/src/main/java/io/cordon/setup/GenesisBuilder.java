@@ -6,6 +6,8 @@ import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ObjectSet;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.crypto.Purpose;
@@ -16,7 +18,9 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.ObjectSpec;
 import io.cordon.protocol.proto.OperatorPolicy;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
+import io.cordon.protocol.proto.ShardSpec;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +67,8 @@ public final class GenesisBuilder {
     GenesisBuilder builder = new GenesisBuilder(spec);
     ByteString seedText = ByteString.copyFromUtf8(spec.name + "\n" + spec.seed);
     List<ObjectSpec> objects = builder.buildObjects();
+    Membership membership = builder.buildMembership();
+    List<ObjectSet> shards = builder.listShards(objects, membership);
     Genesis genesis =
         Genesis.newBuilder()
             .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
@@ -71,8 +77,9 @@ public final class GenesisBuilder {
             .setConfirmedTimeMs(spec.confirmedTimeMs)
             .addAllRetiredKeys(spec.retiredKeys)
             .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
-            .setParameters(spec.parameters)
-            .setMembership(builder.buildMembership(objects))
+            .setParameters(builder.buildParameters(shards.size()))
+            .setMembership(builder.addDefaultCapacities(membership, objects, shards))
+            .addAllShards(builder.buildShardSpecs(shards))
             .addAllObjects(objects)
             .addAllClients(builder.buildClients())
             .setOperators(builder.buildOperators())
@@ -119,14 +126,58 @@ public final class GenesisBuilder {
         .toList();
   }
 
-  private Membership buildMembership(List<ObjectSpec> objects) {
+  private List<ObjectSet> listShards(List<ObjectSpec> objects, Membership membership) {
+    ShardLayout layout = new ShardLayout(objects);
+    return layout.listShards(
+        spec.shardCount > 0
+            ? spec.shardCount
+            : layout.getDefaultShardCount(new Roster(membership), spec.parameters));
+  }
+
+  private List<ShardSpec> buildShardSpecs(List<ObjectSet> shards) {
+    return shards.size() == spec.objectCount
+        ? List.of()
+        : shards.stream()
+            .map(shard -> ShardSpec.newBuilder().addAllObjectRanges(shard.encodeRanges()).build())
+            .toList();
+  }
+
+  private Parameters buildParameters(int shardCount) {
+    return spec.parameters.getCheckpointIntervalMs() > 0
+        ? spec.parameters
+        : spec.parameters.toBuilder()
+            .setCheckpointIntervalMs(
+                Limits.createDefaultParameters(shardCount).getCheckpointIntervalMs())
+            .build();
+  }
+
+  /** A capacity counts objects. The default is a multiple of the largest shard. */
+  private Membership addDefaultCapacities(
+      Membership membership, List<ObjectSpec> objects, List<ObjectSet> shards) {
     int copyCount =
-        objects.stream()
-            .mapToInt(
-                object ->
-                    Copies.getCopyCount(
-                        spec.parameters, domainNames.size(), object.getReplicaCount()))
+        shards.stream()
+            .map(shard -> objects.get(shard.getFirstObject()).getReplicaCount())
+            .mapToInt(count -> Copies.getCopyCount(spec.parameters, domainNames.size(), count))
             .sum();
+    int maxObjectCount = shards.stream().mapToInt(ObjectSet::getObjectCount).max().orElseThrow();
+    Roster roster = new Roster(membership);
+    Membership.Builder result = membership.toBuilder();
+    for (Host.Builder host : result.getHostsBuilderList()) {
+      int domainShare =
+          objects.getFirst().getPinnedDomainsList().contains(host.getDomain())
+              ? shards.size()
+              : Math.ceilDiv(copyCount, domainNames.size());
+      int hostCount = roster.getActiveHosts(host.getDomain()).size();
+      if (host.getCapacity() == 0) {
+        host.setCapacity(
+            maxObjectCount
+                * Math.max(MIN_CAPACITY, Math.ceilDiv(CAPACITY_FACTOR * domainShare, hostCount)));
+      }
+    }
+    return result.build();
+  }
+
+  private Membership buildMembership() {
     Membership.Builder membership = Membership.newBuilder();
     for (int domain = 0; domain < domainNames.size(); domain++) {
       String name = domainNames.get(domain);
@@ -137,14 +188,9 @@ public final class GenesisBuilder {
       membership.addDomains(
           Domain.newBuilder()
               .setName(name)
+              .setSite(spec.sitesByDomain.getOrDefault(name, ""))
               .addAllStandbys(
                   IntStream.range(firstHost, firstHost + standbyCount).boxed().toList()));
-      int domainShare =
-          objects.getFirst().getPinnedDomainsList().contains(domain)
-              ? objects.size()
-              : Math.ceilDiv(copyCount, domainNames.size());
-      int defaultCapacity =
-          Math.max(MIN_CAPACITY, Math.ceilDiv(CAPACITY_FACTOR * domainShare, hosts.size()));
       for (ClusterSpec.HostSpec host : hosts) {
         membership.addHosts(
             Host.newBuilder()
@@ -154,7 +200,7 @@ public final class GenesisBuilder {
                 .setAddress(host.endpoint().address())
                 .setPort(host.endpoint().port())
                 .setHttpPort(host.endpoint().httpPort())
-                .setCapacity(host.capacity() > 0 ? host.capacity() : defaultCapacity));
+                .setCapacity(host.capacity()));
       }
     }
     return membership.build();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads {@code cluster.yaml} and its host inventory. Errors name the file, line and cause. */
 public final class SpecReader {
@@ -28,6 +29,7 @@ public final class SpecReader {
           "name",
           "seed",
           "objects",
+          "shards",
           "replicas",
           "pinned_domains",
           "domains",
@@ -42,6 +44,8 @@ public final class SpecReader {
           "parameters");
   static final List<String> HOST_KEYS =
       List.of("domain", "name", "host", "address", "port", "http_port", "capacity", "public_key");
+  static final List<String> INVENTORY_KEYS =
+      Stream.concat(HOST_KEYS.stream(), Stream.of("site")).toList();
 
   private final ClusterSpec spec = new ClusterSpec();
   private final SpecValue root;
@@ -80,6 +84,7 @@ public final class SpecReader {
     SpecValue seed = root.getFields().get("seed");
     spec.seed = seed == null ? spec.seed : seed.getText();
     spec.objectCount = root.getField("objects").getInteger(1, Limits.MAX_OBJECTS);
+    spec.shardCount = root.getInteger("shards", 1, spec.objectCount, 0);
     spec.replicaCounts = new ArrayList<>();
     for (SpecValue count : root.getField("replicas").getItems()) {
       spec.replicaCounts.add(
@@ -114,8 +119,10 @@ public final class SpecReader {
     if (inventory != null) {
       for (SpecValue row :
           SpecFiles.readCsv(root.file().resolveSibling(inventory.getText()), "domain")) {
-        row.checkKeys(HOST_KEYS);
-        addHost(row.getField("domain").getIdentifier(), row);
+        row.checkKeys(INVENTORY_KEYS);
+        String domainName = row.getField("domain").getIdentifier();
+        addHost(domainName, row);
+        readSite(domainName, row, spec.sitesByDomain);
       }
     }
     for (SpecValue domain : root.getItems("domains")) {
@@ -124,9 +131,10 @@ public final class SpecReader {
   }
 
   private void readDomain(SpecValue domain) throws InvalidFileException {
-    domain.checkKeys(List.of("name", "standbys", "hosts"));
+    domain.checkKeys(List.of("name", "site", "standbys", "hosts"));
     String name = domain.getField("name").getIdentifier();
     checkUnique(domain, "domain " + name);
+    readSite(name, domain, spec.sitesByDomain);
     for (SpecValue host : domain.getItems("hosts")) {
       host.checkKeys(HOST_KEYS.subList(1, HOST_KEYS.size()));
       addHost(name, host);
@@ -136,6 +144,22 @@ public final class SpecReader {
     }
     if (domain.findField("standbys") != null) {
       spec.standbyCountsByDomain.put(name, readStandbyCount(domain));
+    }
+  }
+
+  /** One entry of a domain is enough to give its site, and no other may contradict it. */
+  static void readSite(String domainName, SpecValue entry, Map<String, String> sitesByDomain)
+      throws InvalidFileException {
+    SpecValue field = entry.findField("site");
+    if (field == null) {
+      return;
+    }
+    String site = field.getLabel();
+    String firstSite = sitesByDomain.putIfAbsent(domainName, site);
+    if (firstSite != null && !firstSite.equals(site)) {
+      throw field.createError(
+          "domain %s has the sites '%s' and '%s', expected one"
+              .formatted(domainName, firstSite, site));
     }
   }
 
@@ -259,7 +283,6 @@ public final class SpecReader {
   }
 
   private void readParameters() throws InvalidFileException {
-    spec.parameters = Limits.createDefaultParameters(spec.objectCount);
     SpecValue parameters = root.findField("parameters");
     if (parameters == null) {
       return;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.InvalidFileException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,9 @@ record SpecValue(
     @Nullable List<SpecValue> items,
     @Nullable Map<String, SpecValue> fields) {
   private static final Pattern NAME_PATTERN = Pattern.compile("[a-z0-9][a-z0-9._-]{0,55}");
+  private static final Pattern LABEL_PATTERN =
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._-]*");
+  private static final int MAX_LABEL_BYTES = 64;
 
   static SpecValue createScalar(Path file, int line, String name, String text) {
     return new SpecValue(file, line, name, text.strip(), null, null);
@@ -56,6 +60,20 @@ record SpecValue(
           "%s is '%s', expected 1 to 56 letters, digits, '.', '_' or '-'".formatted(name, text));
     }
     return identifier;
+  }
+
+  /** Returns a label in lower case. Unlike an identifier, it can have spaces and any letters. */
+  String getLabel() throws InvalidFileException {
+    String label =
+        Normalizer.normalize(getText().toLowerCase(Locale.ROOT), Normalizer.Form.NFKC)
+            .replaceAll(" +", " ");
+    if (ByteString.copyFromUtf8(label).size() > MAX_LABEL_BYTES
+        || !LABEL_PATTERN.matcher(label).matches()) {
+      throw createError(
+          "%s is '%s', expected at most %d bytes of letters, digits, spaces, '.', '_' or '-'"
+              .formatted(name, text, MAX_LABEL_BYTES));
+    }
+    return label;
   }
 
   int getInteger(int min, int max) throws InvalidFileException {

@@ -115,6 +115,21 @@ class SpecReaderTest {
     assertError(SPEC.replace("clients: 2", "clients: [shop]"), INVENTORY, "{name: shop}");
   }
 
+  @Test
+  void shardsAndSitesReachTheGenesis() throws IOException {
+    String inventory =
+        "domain,host,address,Site\na,a1,10.0.0.1,\na,a2,10.0.0.2,New York\nb,b1,10.0.0.3,\n";
+    String spec = SPEC + "shards: 2\ndomains: [{name: b, site: Malmö}]\n";
+    Genesis genesis = GenesisBuilder.buildGenesis(readSpec(spec, inventory)).genesis();
+    assertThat(genesis.getShardsCount()).isEqualTo(2);
+    assertThat(genesis.getMembership().getDomainsList())
+        .extracting(Domain::getSite)
+        .containsExactly("new york", "malmö");
+    assertError(
+        spec, inventory + "a,a3,10.0.0.4,Oslo", "line 5: domain a has the sites 'new york' and");
+    assertError(SPEC + "shards: 4\n", inventory, "line 5: shards is '4'");
+  }
+
   private ClusterSpec readSpec(String spec, String inventory) throws IOException {
     Files.writeString(directory.resolve("hosts.csv"), inventory);
     return SpecReader.readSpec(Files.writeString(directory.resolve("cluster.yaml"), spec));

@@ -1,0 +1,53 @@
+package io.cordon.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cordon.protocol.InitialShard;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Genesis;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardLayoutTest {
+  @Test
+  void shardsAreRunsOfNearlyEqualLength() {
+    assertThat(formatShards(buildGenesis(10, List.of(4), 3))).containsExactly("0-2", "3-5", "6-9");
+  }
+
+  @Test
+  void objectsWithDifferentGroupSizesShareNoShard() {
+    assertThat(formatShards(buildGenesis(9, List.of(4, 4, 5), 3)))
+        .containsExactly("0-1,3", "2,5,8", "4,6-7");
+    assertThatThrownBy(() -> buildGenesis(9, List.of(4, 5, 6), 2))
+        .hasMessageContaining("shards is 2, expected 3 to 9");
+    assertThatThrownBy(() -> buildGenesis(9, List.of(4), 10))
+        .hasMessageContaining("shards is 10, expected 1 to 9");
+  }
+
+  @Test
+  void oneShardForEachObjectWritesNoShardSpec() {
+    assertThat(buildGenesis(6, List.of(4, 5), 6).getShardsList()).isEmpty();
+  }
+
+  @Test
+  void checkpointIntervalFollowsShardsAndCapacityCountsObjects() {
+    Genesis genesis = buildGenesis(600, List.of(4), 2);
+    assertThat(genesis.getParameters().getCheckpointIntervalMs())
+        .isEqualTo(Limits.createDefaultParameters(2).getCheckpointIntervalMs())
+        .isLessThan(buildGenesis(600, List.of(4), 600).getParameters().getCheckpointIntervalMs());
+    assertThat(genesis.getMembership().getHostsList()).allMatch(host -> host.getCapacity() >= 600);
+  }
+
+  private static Genesis buildGenesis(int objectCount, List<Integer> replicas, int shardCount) {
+    return GenesisBuilder.buildGenesis(
+            ClusterSpec.createLoopback(7, 1, objectCount, replicas, 1).setShardCount(shardCount))
+        .genesis();
+  }
+
+  private static List<String> formatShards(Genesis genesis) {
+    return InitialShard.listShards(genesis).stream()
+        .map(shard -> shard.getObjects().toString())
+        .toList();
+  }
+}
