@@ -21,6 +21,7 @@ import io.cordon.cluster.placement.Purgatory;
 import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.split.SplitQueue;
 import io.cordon.cluster.state.AcceptedRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
@@ -106,6 +107,7 @@ public final class ClusterStateMachine {
   private final Restarts restarts;
   private final VersionActivation activation;
   private final DeferredVotes deferredVotes;
+  private final SplitQueue splitQueue;
 
   /** Creates the state at commit 0. The genesis must satisfy {@link GenesisValidator}. */
   public ClusterStateMachine(ClusterIdentity cluster) {
@@ -140,6 +142,7 @@ public final class ClusterStateMachine {
     restarts = new Restarts(state);
     activation = new VersionActivation(state);
     deferredVotes = new DeferredVotes(state, ordering::collectVotes);
+    splitQueue = new SplitQueue(state, viewChanges, ordering, checkpoints);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
@@ -202,6 +205,7 @@ public final class ClusterStateMachine {
       sweepDeadlines();
     }
     applySanctions(sweepDue);
+    splitQueue.advanceSplits(sweepDue);
     if (sweepDue || changes.placementRequired) {
       reconciler.reconcileGroups(sweepDue);
     }

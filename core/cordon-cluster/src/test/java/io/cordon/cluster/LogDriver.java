@@ -318,13 +318,11 @@ public final class LogDriver {
   void applyCommit() {
     commitIndex++;
     logTimeMs += commitIntervalMs;
-    for (int shard = 0; shard < cluster.getIdentity().getObjectCount(); shard++) {
+    for (int shard = 0; shard < clusterState.getShardCount(); shard++) {
       reportCheckpoints(shard, clusterState.getGroup(shard));
       requestJoins(shard);
     }
-    for (int shard = 0;
-        submitsEndorsements && shard < cluster.getIdentity().getObjectCount();
-        shard++) {
+    for (int shard = 0; submitsEndorsements && shard < clusterState.getShardCount(); shard++) {
       endorseCheckpoints(clusterState.getGroup(shard));
       StorageVotes.answerLostBatchQuery(this, shard);
     }
@@ -348,6 +346,10 @@ public final class LogDriver {
     clusterState.applyUpdate(effects.update());
     records.addAll(effects.records());
     for (ManagementRecord record : effects.records()) {
+      if (record.hasShardSplit()) {
+        getCheckpointHeights(record.getShardSplit().getChild())
+            .add(record.getShardSplit().getHeight());
+      }
       boolean keepsMembers = record.getPurgatoryChange().getCause() == Cause.CAUSE_COMPLAINTS;
       record
           .getPurgatoryChange()

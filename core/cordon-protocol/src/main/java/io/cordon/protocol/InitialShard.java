@@ -19,6 +19,17 @@ public record InitialShard(
     int replicaCount,
     List<Integer> pinnedDomains,
     ByteString stateRoot) {
+  private static final int MAX_GROWTH_FACTOR = 4;
+  private static final int MIN_SHARD_LIMIT = 64;
+
+  /** Returns the most shards that splits may lead to. The quotas of a block allow for as many. */
+  public static int getMaxShardCount(GenesisOrBuilder genesis) {
+    return genesis.getShardsCount() == 0
+        ? genesis.getObjectsCount()
+        : Math.min(
+            genesis.getObjectsCount(),
+            Math.max(MIN_SHARD_LIMIT, MAX_GROWTH_FACTOR * genesis.getShardsCount()));
+  }
 
   /** Returns the shards by index. The genesis must have valid {@code object_ranges}. */
   public static List<InitialShard> listShards(GenesisOrBuilder genesis) {

@@ -33,14 +33,13 @@ public final class ObjectSet {
     return new ObjectSet(bounds.build().toArray());
   }
 
-  /**
-   * Decodes the {@code object_ranges} of a view or an order entry of {@code shard}. Evidence can
-   * carry an entry that a hostile host invented, so malformed ranges yield the empty set.
-   */
+  /** Decodes the {@code object_ranges} of a view or an order entry of {@code shard}. */
   public static ObjectSet decodeRanges(int shard, List<Integer> objectRanges) {
-    if (objectRanges.isEmpty()) {
-      return ofObject(shard);
-    }
+    return objectRanges.isEmpty() ? ofObject(shard) : decodeRanges(objectRanges);
+  }
+
+  /** Malformed ranges yield the empty set, because evidence can carry an invented entry. */
+  public static ObjectSet decodeRanges(List<Integer> objectRanges) {
     int[] bounds = new int[objectRanges.size()];
     int previousBound = -1;
     for (int index = 0; index < bounds.length; index++) {
@@ -100,6 +99,12 @@ public final class ObjectSet {
       objects.set(bounds[index], bounds[index + 1]);
     }
     return objects;
+  }
+
+  public ObjectSet intersect(ObjectSet other) {
+    BitSet objects = toBits();
+    objects.and(other.toBits());
+    return ofBits(objects);
   }
 
   public ObjectSet subtract(ObjectSet other) {

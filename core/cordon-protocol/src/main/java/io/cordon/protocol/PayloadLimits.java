@@ -61,16 +61,20 @@ public final class PayloadLimits {
     this.genesis = genesis;
     hasLearners = ProtocolFeature.LEARNERS.isEnabled(protocolVersion);
     List<InitialShard> shards = InitialShard.listShards(genesis);
-    shardCount = shards.size();
-    replicaCount = shards.stream().mapToLong(InitialShard::replicaCount).sum();
+    shardCount = InitialShard.getMaxShardCount(genesis);
+    long initialCount = Math.max(1, shards.size());
+    replicaCount =
+        shards.stream().mapToLong(InitialShard::replicaCount).sum() * shardCount / initialCount;
     meanGroupSize = replicaCount / Math.max(1, shardCount);
     maxPinnedCount =
         shards.stream()
-            .flatMap(shard -> shard.pinnedDomains().stream())
-            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
-            .values()
-            .stream()
-            .reduce(0L, Math::max);
+                .flatMap(shard -> shard.pinnedDomains().stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max)
+            * shardCount
+            / initialCount;
     configuredVoteQuota =
         genesis.getParameters().getBlockPayloadBytes() / PayloadSection.VOTES.getMaxRecordBytes();
   }

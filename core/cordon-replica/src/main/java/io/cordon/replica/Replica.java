@@ -329,8 +329,14 @@ final class Replica implements ExecutionPipeline.Listener {
         && checkpoints.isAgreed(checkpoint);
   }
 
-  /** Returns the size of the copy's state, or of the one that it is importing. */
+  /**
+   * Returns the size of the copy's state, or of the one that it is importing. The state of a split
+   * counts only for the parent, whose pages the child links.
+   */
   long getStateBytes() {
+    if (loader.hasLocalParent() && execution.getExecutedHeight() == store.getBase().getHeight()) {
+      return 0;
+    }
     return execution.hasState() ? execution.getStateBytes() : loader.getExpectedBytes();
   }
 

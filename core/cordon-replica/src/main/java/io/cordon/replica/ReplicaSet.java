@@ -85,6 +85,21 @@ final class ReplicaSet {
     return copiesByShard.getOrDefault(shard, List.of());
   }
 
+  /** Returns the shard's copies, and its parent's if {@code height} is that of their split. */
+  List<Replica> listCopiesWithState(int shard, long height) {
+    List<Replica> copies = new ArrayList<>(getCopies(shard));
+    if (context.clusterState.isKnownShard(shard)) {
+      context.clusterState.getGroup(shard).getCheckpointsList().stream()
+          .filter(checkpoint -> checkpoint.getHeight() == height)
+          .forEach(checkpoint -> copies.addAll(listParentCopies(checkpoint)));
+    }
+    return copies;
+  }
+
+  private List<Replica> listParentCopies(Checkpoint checkpoint) {
+    return checkpoint.hasParentShard() ? getCopies(checkpoint.getParentShard()) : List.of();
+  }
+
   StoredResultLimit getStoredResultLimit() {
     return storedResults;
   }
@@ -224,8 +239,12 @@ final class ReplicaSet {
   }
 
   private void loadState(Replica copy) {
+    List<Replica> parents = listParentCopies(copy.store.getBase());
+    // The import links the parent's last version, and copies only the pages that differ from it.
+    parents.forEach(
+        parent -> parent.store.versions.writeVersionAt(copy.store.getBase().getHeight()));
     copy.loader.startLoading(
-        /* hasOtherCopy= */ getCopies(copy.role.getShard()).size() > 1,
+        /* hasOtherCopy= */ getCopies(copy.role.getShard()).size() + parents.size() > 1,
         this::resignExcessCandidate);
   }
 

@@ -7,6 +7,7 @@ import io.cordon.execution.StateReadException;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.BackupChunk;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChunkReply;
@@ -16,7 +17,6 @@ import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.BatchStore.StoredBatch;
 import io.cordon.replica.store.OrderLog;
-import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.StateImport;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.TransferQuotas;
@@ -75,9 +75,13 @@ final class TransferServer {
     // Only a group without a quorum has reported candidates.
     Member reported = candidateReports.findCandidate(request.getShard(), host);
     boolean mayHaveState = false;
-    for (Replica replica : replicas.getCopies(request.getShard())) {
+    for (Replica replica : replicas.listCopiesWithState(request.getShard(), request.getHeight())) {
+      Group group =
+          replica.role.getShard() == request.getShard()
+              ? replica.role.getGroup()
+              : context.clusterState.getGroup(request.getShard());
       Member requester =
-          reported != null ? reported : findRequester(replica.role, host, request.getHeight());
+          reported != null ? reported : findRequester(group, host, request.getHeight());
       ObjectState state =
           requester == null
               ? null
@@ -90,7 +94,7 @@ final class TransferServer {
           && !request.getPinOnly()
           && quotas.tryAdmitChunk(
               requester,
-              reported != null ? Purpose.VACANCY : getPurpose(replica.role, requester),
+              reported != null ? Purpose.VACANCY : getPurpose(group, requester),
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
 
@@ -113,7 +117,7 @@ final class TransferServer {
   boolean exportBackupChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
     // Pins and export jobs are keyed by host index, which is never negative.
     int requester = -1 - client;
-    for (Replica replica : replicas.getCopies(chunk.getShard())) {
+    for (Replica replica : replicas.listCopiesWithState(chunk.getShard(), chunk.getHeight())) {
       if (replica.checkpoints.pinState(
                   requester, chunk.getHeight(), chunk.getStateRoot(), context.getNowMs())
               instanceof ObjectState state
@@ -149,23 +153,23 @@ final class TransferServer {
   }
 
   /** A member that needs any state after its origin resigns, and returns as a candidate. */
-  private static @Nullable Member findRequester(ReplicaRole role, int host, long height) {
-    if (Views.findByHost(role.getGroup().getCandidatesList(), host) instanceof Member candidate) {
+  private static @Nullable Member findRequester(Group group, int host, long height) {
+    if (Views.findByHost(group.getCandidatesList(), host) instanceof Member candidate) {
       return candidate;
     }
-    Member member = Views.findByHost(role.getGroup().getView().getMembersList(), host);
+    Member member = Views.findByHost(group.getView().getMembersList(), host);
     return member != null && height <= member.getJoinHeight() ? member : null;
   }
 
-  private static Purpose getPurpose(ReplicaRole role, Member requester) {
-    if (!role.getGroup().getCandidatesList().contains(requester)) {
+  private static Purpose getPurpose(Group group, Member requester) {
+    if (!group.getCandidatesList().contains(requester)) {
       return Purpose.BACKGROUND;
     }
-    if (role.getGroup().getQuorumAtRisk()
-        || !role.getGroup().getSpareReplicaIdsList().contains(requester.getReplicaId())) {
+    if (group.getQuorumAtRisk()
+        || !group.getSpareReplicaIdsList().contains(requester.getReplicaId())) {
       return Purpose.VACANCY;
     }
-    return role.getGroup().getUrgent() ? Purpose.URGENT_LEARNER : Purpose.BACKGROUND;
+    return group.getUrgent() ? Purpose.URGENT_LEARNER : Purpose.BACKGROUND;
   }
 
   private void addEntries(

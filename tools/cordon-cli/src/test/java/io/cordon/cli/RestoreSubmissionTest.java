@@ -68,7 +68,8 @@ class RestoreSubmissionTest {
                 new ShardStatus(
                     view.build(), 7, 0, 0, 4, List.of(), RedundancyLoss.getDefaultInstance())),
             roster.getActiveDomains(),
-            /* quorumEndsEpochs= */ true);
+            /* quorumEndsEpochs= */ true,
+            /* maxShardCount= */ 1);
     RunningCopyChecks.validateChange(context, change.build(), Map.of(0, holder.build()));
   }
 }

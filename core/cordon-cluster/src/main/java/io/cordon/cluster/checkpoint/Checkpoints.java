@@ -9,6 +9,7 @@ import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
 import io.cordon.cluster.proto.PendingCheckpoint;
 import io.cordon.cluster.proto.RootReport;
+import io.cordon.cluster.proto.SplitRecord.Stage;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.cluster.state.ClusterState;
@@ -309,6 +310,8 @@ public final class Checkpoints {
       return;
     }
     int requiredCount = state.getRequiredHolderCount(group);
+    long maxHeight =
+        group.split.getStage() == Stage.NONE ? Long.MAX_VALUE : group.split.getHeight();
     IntPredicate isFenced = host -> DepartingHosts.isFencedHost(state, group, host);
     checkpoints.setSettledHeight(
         checkpoints
@@ -319,13 +322,33 @@ public final class Checkpoints {
             .filter(
                 height ->
                     height <= settledHeight
-                        || group.countHolders(height, isFenced) >= requiredCount)
+                        || (height <= maxHeight
+                            && group.countHolders(height, isFenced) >= requiredCount))
             .findFirst()
             .orElse(checkpoints.certified.firstKey()));
     if (checkpoints.getSettled().getHeight() != settledHeight) {
       state.changes.markGroupChanged(group);
     }
     discardSettledState(group);
+  }
+
+  /**
+   * Settles {@code height} without the reports of the last members, if it is certified and has
+   * enough copies. A correct domain has reported its root, and otherwise one member could prevent
+   * every split. The caller has checked that the group has no dispute.
+   */
+  public boolean trySettleEarly(GroupState group, long height) {
+    if (group.checkpoints.certified.containsKey(height)
+        && group.countHolders(height)
+            >= Math.max(group.getQuorum(), state.getRequiredHolderCount(group))
+        && group.checkpoints.pending.values().stream()
+            .noneMatch(PendingCheckpoint.Builder::getUnconfirmed)) {
+      group.checkpoints.finalizeThrough(height);
+      group.checkpoints.setSettledHeight(height);
+      discardSettledState(group);
+      return true;
+    }
+    return false;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.OrderedBatch;
 import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.EpochTransition;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
@@ -39,7 +40,8 @@ public record ChangeContext(
     ClientStatus clients,
     List<ShardStatus> shards,
     List<Integer> runningDomains,
-    boolean quorumEndsEpochs) {
+    boolean quorumEndsEpochs,
+    int maxShardCount) {
   /**
    * One shard's members, ordered height, certified height (0 if unknown), the group size that
    * operators asked for, and the hosts of the members that have left since the settled checkpoint's
@@ -76,7 +78,8 @@ public record ChangeContext(
         state.roster.getActiveDomains().stream()
             .filter(domain -> state.domains.get(domain).getLastHeardMs() >= minHeardMs)
             .toList(),
-        EpochTransition.requiresQuorum(state.cluster));
+        EpochTransition.requiresQuorum(state.cluster),
+        InitialShard.getMaxShardCount(state.cluster.getGenesis()));
   }
 
   /** Returns what tools cannot derive from a certified state. Steady groups are omitted. */
@@ -122,6 +125,12 @@ public record ChangeContext(
     return IntStream.range(0, shards.size())
         .filter(shard -> Views.getObjects(shards.get(shard).view()).contains(object))
         .findFirst();
+  }
+
+  ShardStatus getShardOf(int object) throws InvalidMessageException {
+    return shards.get(
+        findShardOf(object)
+            .orElseThrow(() -> new InvalidMessageException("object %d does not exist", object)));
   }
 
   /** Returns the shards of which {@code change} accepts the loss of every object. */

@@ -196,6 +196,7 @@ public final class OperatorChanges {
       OperatorPlan validPlan = ChangeContext.createContext(state).createPlan(change.getChange());
       removalDelay.validateShards();
       new RecoveryViews(state).validateChange(change.getChange());
+      restoration.validateRestores(validPlan.restoredRoots.keySet());
       plan = validPlan;
       outcome.addAllEnrolledClientIds(plan.clients.enrolledIds);
     } catch (InvalidMessageException e) {
@@ -247,14 +248,9 @@ public final class OperatorChanges {
                 state.groups.get(shard), firstHeight, /* abandonsRange= */ true));
     plan.restoredRoots.forEach(
         (shard, root) -> restoration.restoreShard(state.groups.get(shard), root));
-    plan.replicaCounts.forEach(
-        (shard, replicaCount) -> {
-          GroupState group = state.groups.get(shard);
-          group.placement.setTargetCount(replicaCount);
-          if (replicaCount < group.getView().getReplicaCount()) {
-            state.changes.markViewChanged(group);
-          }
-        });
+    plan.shards.replicaCounts.forEach(
+        (shard, replicaCount) -> state.setTargetCount(state.groups.get(shard), replicaCount));
+    state.operators.addAllSplitRequests(plan.shards.splitRequests);
     ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
     if (!config.equals(state.configs.getCurrent())) {
       ExecutionConfig previous = state.configs.getCurrent();

@@ -22,7 +22,6 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.ServiceVersion;
-import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
@@ -37,7 +36,7 @@ final class OperatorPlan {
 
   final Membership.Builder membership;
   final ClientPlan clients;
-  final TreeMap<Integer, Integer> replicaCounts = new TreeMap<>();
+  final ShardPlan shards;
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
   final TreeMap<Integer, FrozenShard> frozenShards = new TreeMap<>();
@@ -58,6 +57,7 @@ final class OperatorPlan {
     protocolVersion = context.globalState().getProtocolVersion();
     service = context.globalState().getService();
     clients = new ClientPlan(context);
+    shards = new ShardPlan(context);
     context
         .globalState()
         .getFrozenShardsList()
@@ -85,6 +85,7 @@ final class OperatorPlan {
     }
     GenesisValidator.validateMembership(plan.membership.build());
     Roster roster = new Roster(plan.membership.build());
+    plan.shards.resolveReplicaCounts();
     plan.validateGroups(roster);
     if (!change.getAllowStall()
         && !roster.getMembership().equals(context.roster().getMembership())) {
@@ -117,14 +118,17 @@ final class OperatorPlan {
       case MOVE_HOST -> moveHost(action.getMoveHost());
       case SET_PROTOCOL_VERSION -> setProtocolVersion(action.getSetProtocolVersion());
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
-      case SET_REPLICA_COUNT -> setReplicaCount(action.getSetReplicaCount());
+      case SET_REPLICA_COUNT ->
+          shards.setReplicaCount(
+              action.getSetReplicaCount().getObject(),
+              action.getSetReplicaCount().getReplicaCount());
       case RESTORE_OBJECT -> restoreShard(action.getRestoreObject());
       case CONFIRM_TIME_MS -> confirmedTimeMs = action.getConfirmTimeMs();
       case ABANDON_HEIGHTS -> abandonHeights(action.getAbandonHeights());
       case FREEZE_OBJECT -> freezeShard(action.getFreezeObject());
       case UNFREEZE_OBJECT -> unfreezeShard(action.getUnfreezeObject());
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY -> clients.applyAction(action);
-      case SPLIT_SHARD -> throw new InvalidMessageException("the action is empty or unknown");
+      case SPLIT_SHARD -> shards.splitShard(action.getSplitShard());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());
         if (Integer.compareUnsigned(action.getSetService().getRevision(), service.getRevision())
@@ -192,12 +196,8 @@ final class OperatorPlan {
         .addAllStandbys(standbys);
   }
 
-  private void setReplicaCount(SetReplicaCount action) throws InvalidMessageException {
-    replicaCounts.put(findShard(action.getObject()).view().getShard(), action.getReplicaCount());
-  }
-
   private void restoreShard(RestoreObject action) throws InvalidMessageException {
-    ShardStatus status = findShard(action.getObject());
+    ShardStatus status = context.getShardOf(action.getObject());
     if (Views.hasQuorum(status.view())) {
       throw new InvalidMessageException(
           "object %d has a quorum, so a restore would discard confirmed writes",
@@ -219,7 +219,7 @@ final class OperatorPlan {
   }
 
   private void freezeShard(int object) throws InvalidMessageException {
-    int shard = findShard(object).view().getShard();
+    int shard = context.getShardOf(object).view().getShard();
     frozenShards.putIfAbsent(
         shard,
         FrozenShard.newBuilder()
@@ -235,7 +235,7 @@ final class OperatorPlan {
   }
 
   private void abandonHeights(AbandonHeights action) throws InvalidMessageException {
-    ShardStatus status = findShard(action.getObject());
+    ShardStatus status = context.getShardOf(action.getObject());
     if (action.getFirstHeight() <= status.certifiedHeight()
         || action.getFirstHeight() > status.height()) {
       throw new InvalidMessageException(
@@ -273,26 +273,17 @@ final class OperatorPlan {
         .orElseThrow(() -> new InvalidMessageException("host %s does not exist", name));
   }
 
-  private ShardStatus findShard(int object) throws InvalidMessageException {
-    return context
-        .shards()
-        .get(
-            context
-                .findShardOf(object)
-                .orElseThrow(
-                    () -> new InvalidMessageException("object %d does not exist", object)));
-  }
-
   private void validateGroups(Roster roster) throws InvalidMessageException {
     boolean fewerDomains =
         roster.getActiveDomains().size() < context.roster().getActiveDomains().size();
     for (ShardStatus status : context.shards()) {
       View view = status.view();
-      int replicaCount = replicaCounts.getOrDefault(view.getShard(), status.targetCount());
-      if (fewerDomains || replicaCounts.containsKey(view.getShard())) {
-        GenesisValidator.validateReplicaCount(
-            roster, Views.getObjects(view).getFirstObject(), replicaCount);
+      for (var planned : shards.listPlannedCounts(status).entrySet()) {
+        if (fewerDomains || shards.setsReplicaCountOf(planned.getValue())) {
+          GenesisValidator.validateReplicaCount(roster, planned.getValue(), planned.getKey());
+        }
       }
+      int replicaCount = shards.replicaCounts.getOrDefault(view.getShard(), status.targetCount());
       long remainingCount =
           view.getMembersList().stream()
               .filter(member -> roster.isActiveHost(member.getHost()))

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RedundancyLoss;
 import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -97,7 +98,7 @@ record RemovalChecks(ChangeContext context, Roster roster) {
         Copies.getCopyCount(
             context.parameters(),
             roster,
-            plan.replicaCounts.getOrDefault(status.view().getShard(), status.targetCount()));
+            Collections.min(plan.shards.listPlannedCounts(status).keySet()));
     int requiredCount = Endorsements.getRequiredDomainCount(roster);
     if (currentCount >= Endorsements.getRequiredDomainCount(context.roster())
         && plannedCount < requiredCount) {

@@ -3,14 +3,17 @@ package io.cordon.cluster.operator;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.CertifiedCheckpoint;
+import io.cordon.cluster.proto.SplitRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.GroupState;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.OrderEntry;
+import java.util.Set;
 
 /**
  * Gives a shard a state that operators supply.
@@ -27,6 +30,21 @@ final class Restoration {
   Restoration(ClusterState state, ViewChanges viewChanges) {
     this.state = state;
     this.viewChanges = viewChanges;
+  }
+
+  /** Refuses to restore a parent whose hosts may have the only state of its child's objects. */
+  void validateRestores(Set<Integer> shards) throws InvalidMessageException {
+    for (int shard : shards) {
+      SplitRecord.Builder split = state.groups.get(shard).split;
+      GroupState child = state.groups.get(split.getChild());
+      if (split.getStage() == SplitRecord.Stage.PINNED
+          && !child.hasQuorum()
+          && !shards.contains(child.shard)) {
+        throw new InvalidMessageException(
+            "objects %s were just split from this shard and have no quorum either; restore them first, or in the same change",
+            child.getObjects());
+      }
+    }
   }
 
   void restoreShard(GroupState group, ByteString stateRoot) {

@@ -3,6 +3,7 @@ package io.cordon.cluster.ordering;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.PendingCheckpoint;
+import io.cordon.cluster.proto.SplitRecord.Stage;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
@@ -15,6 +16,7 @@ import io.cordon.cluster.state.VoteTallies;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.ProtocolFeature;
@@ -81,7 +83,7 @@ public final class Ordering {
   public Ordering(ClusterState state, Suspicion suspicion) {
     this.state = state;
     this.suspicion = suspicion;
-    votes = new CommitVotes(state.groups.size());
+    votes = new CommitVotes(InitialShard.getMaxShardCount(state.cluster.getGenesis()));
     bundleVotes = new BundleVotes(state, votes);
     holders = new BatchHolders(state);
     checkpointIntervalMs = state.cluster.getParameters().getCheckpointIntervalMs();
@@ -257,7 +259,11 @@ public final class Ordering {
     int voterCount = Long.bitCount(voterMask);
     boolean hasQuorum = voterCount >= group.getQuorum() && canOrder(group);
     boolean stored = hasQuorum && holders.hasEnoughHolders(group, key, voterMask, voters);
-    boolean throttled = stored && (group.placement.getLacksHolders() || isThrottled(group));
+    boolean throttled =
+        stored
+            && (group.placement.getLacksHolders()
+                || group.split.getStage() == Stage.PAUSED
+                || isThrottled(group));
     if (stored && !throttled && !awaitsVotes(group, key, voterCount)) {
       group.tallies.removeTally(key);
       appendEntry(
@@ -334,8 +340,12 @@ public final class Ordering {
         && (ConfirmedHolders.needsCheckpoint(group)
             || DepartingHosts.needsCheckpoint(group)
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs)) {
-      orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
+      orderCheckpoint(group);
     }
+  }
+
+  public void orderCheckpoint(GroupState group) {
+    orderEmptyBatch(group, OrderEntry.newBuilder().setCheckpoint(true));
   }
 
   /** Orders the entry that abandons {@code height}. */
@@ -429,15 +439,9 @@ public final class Ordering {
   private boolean canOrder(GroupState group) {
     return group.hasQuorum()
         && !state.progress.getTimeUnconfirmed()
-        && !isFrozen(group)
+        && !state.isFrozen(group)
         && group.chain.getHeight() - group.checkpoints.getLatestHeight() < MAX_UNCERTIFIED_HEIGHTS
         && hasRoomForCheckpoint(group);
-  }
-
-  private boolean isFrozen(GroupState group) {
-    return state.operators.getFrozenShardsCount() > 0
-        && state.operators.getFrozenShardsList().stream()
-            .anyMatch(frozen -> frozen.getShard() == group.shard);
   }
 
   private void appendEntry(GroupState group, OrderEntry.Builder entry, long voterMask) {

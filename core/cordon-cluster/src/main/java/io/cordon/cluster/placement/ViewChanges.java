@@ -101,7 +101,7 @@ public final class ViewChanges {
   }
 
   /** Returns the new candidate, which is a spare. */
-  CandidateRecord.Builder addCandidate(GroupState group, int host) {
+  public CandidateRecord.Builder addCandidate(GroupState group, int host) {
     CandidateRecord.Builder candidate = createCandidate(group, host);
     group.addCandidate(candidate);
     return candidate;

@@ -186,13 +186,13 @@ public final class ClusterState {
 
   /** Returns the same index for all shards that are bundled with the group's. */
   public int getFirstBundledShard(GroupState group) {
-    return placement.listBundledShards(group.shard).getFirst();
+    return placement.listBundledShards(group.getAncestorShard()).getFirst();
   }
 
   /** Returns whether {@code host} has a replica of a shard that is bundled with the group's. */
   public boolean hasBundledReplica(GroupState group, int host) {
     int domain = roster.getDomainOf(host);
-    return placement.listBundledShards(group.shard).stream()
+    return placement.listBundledShards(group.getAncestorShard()).stream()
         .map(groups::get)
         .anyMatch(
             other ->
@@ -224,6 +224,27 @@ public final class ClusterState {
 
   public long getLogTimeMs() {
     return progress.getLogTimeMs();
+  }
+
+  /** Adds the next shard, which has no replica yet. */
+  public GroupState addGroup(GroupRecord record) {
+    groups.add(new GroupState(groups.size(), record, configs));
+    extendToRoster();
+    return groups.getLast();
+  }
+
+  /** Sets the group size that operators have asked for. */
+  public void setTargetCount(GroupState group, int replicaCount) {
+    group.placement.setTargetCount(replicaCount);
+    if (replicaCount < group.getView().getReplicaCount()) {
+      changes.markViewChanged(group);
+    }
+  }
+
+  public boolean isFrozen(GroupState group) {
+    return operators.getFrozenShardsCount() > 0
+        && operators.getFrozenShardsList().stream()
+            .anyMatch(frozen -> frozen.getShard() == group.shard);
   }
 
   public @Nullable GroupState findGroup(int shard) {
@@ -274,7 +295,8 @@ public final class ClusterState {
     }
     for (GroupState group : groups) {
       if (group.getRanking().size() != roster.getDomainCount()) {
-        group.setRanking(placement.computeRanking(group.shard, roster.getDomainCount()));
+        group.setRanking(
+            placement.computeRanking(group.getAncestorShard(), roster.getDomainCount()));
       }
     }
   }
@@ -332,6 +354,7 @@ public final class ClusterState {
             .setRestartView(progress.getRestartView())
             .addAllDowntimes(progress.getDowntimesList())
             .addAllFrozenShards(operators.getFrozenShardsList())
+            .addAllSplitRequests(operators.getSplitRequestsList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

@@ -10,6 +10,7 @@ import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.PlacementRecord;
+import io.cordon.cluster.proto.SplitRecord;
 import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -54,6 +55,7 @@ public final class GroupState {
   public final List<FormerMember> formerMembers;
   public final TreeMap<Integer, DomainPenalty> penalties = new TreeMap<>();
   public final LostBatchRecord.Builder lostBatch;
+  public final SplitRecord.Builder split;
   public final OrderChain chain;
   public final VoteTallies tallies;
   public final CheckpointSet checkpoints;
@@ -78,6 +80,7 @@ public final class GroupState {
     placement = record.getPlacement().toBuilder();
     setViews(record.getViews());
     lostBatch = record.getLostBatch().toBuilder();
+    split = record.getSplit().toBuilder();
     record.getMembersList().forEach(member -> members.add(new MemberState(member)));
     record.getCandidatesList().forEach(candidate -> appendCandidate(candidate.toBuilder()));
     record
@@ -101,6 +104,9 @@ public final class GroupState {
             .addAllFormerLearners(formerLearners)
             .addAllFormerMembers(formerMembers)
             .addAllPenalties(penalties.values());
+    if (split.getDeadlineMs() != 0) {
+      record.setSplit(split);
+    }
     members.forEach(member -> record.addMembers(member.toRecord()));
     candidates.forEach(record::addCandidates);
     successors.values().forEach(record::addSuccessors);
@@ -144,6 +150,11 @@ public final class GroupState {
 
   public ObjectSet getObjects() {
     return ObjectSet.decodeRanges(shard, chain.getObjectRanges());
+  }
+
+  /** Returns the shard of the genesis file that this one is, or descends from. */
+  public int getAncestorShard() {
+    return placement.hasAncestorShard() ? placement.getAncestorShard() : shard;
   }
 
   public int getQuorum() {

@@ -120,17 +120,20 @@ public final class SnapshotStore {
 
   /**
    * With {@code mayUseBase}, the import starts from what an interrupted one has saved, or from
-   * another of the host's stores of the shard, if there is one. After {@code onFailure}, it has to
-   * start again.
+   * another of the host's stores of the shard or of its parent, if there is one. After {@code
+   * onFailure}, it has to start again.
    */
-  public StateImport startImport(ByteString root, boolean mayUseBase, Runnable onFailure) {
+  public StateImport startImport(Checkpoint checkpoint, boolean mayUseBase, Runnable onFailure) {
     CopyPages base = null;
     if (mayUseBase && !getPages().store.listRoots().isEmpty()) {
       base = getPages();
     } else if (mayUseBase && getPages().store.isNew()) {
       base = hostPages.findTransferBase(shard);
+      if (base == null && checkpoint.hasParentShard()) {
+        base = hostPages.findTransferBase(checkpoint.getParentShard());
+      }
     }
-    return new StateImport(getPages(), root, base, onFailure);
+    return new StateImport(getPages(), checkpoint.getStateRoot(), base, onFailure);
   }
 
   /** Makes a written version the snapshot, and runs {@code callback} once that is durable. */

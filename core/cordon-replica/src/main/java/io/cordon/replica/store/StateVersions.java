@@ -147,6 +147,13 @@ public final class StateVersions {
     }
   }
 
+  /** Writes the newest checkpoint state if it is that of {@code height}. */
+  public void writeVersionAt(long height) {
+    if (newestUnwritten instanceof Candidate candidate && candidate.header.getHeight() == height) {
+      writeDueVersion(/* isForced= */ true);
+    }
+  }
+
   /** Makes the newest version up to {@code maxHeight} the snapshot. */
   public void advanceSnapshot(long maxHeight) {
     if (versionsByHeight.floorEntry(maxHeight) instanceof Map.Entry<Long, Version> entry

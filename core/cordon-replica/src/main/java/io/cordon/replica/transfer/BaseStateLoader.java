@@ -29,6 +29,10 @@ public final class BaseStateLoader {
   private static final long RETRY_DELAY_MS = 1_000;
   private static final int MAX_RETRY_DELAY_FACTOR = 10;
   private static final long REOPENING_DELAY_MS = 5_000;
+
+  /** For this long, the child of a split asks only its own host, whose copy may be behind. */
+  private static final long LOCAL_PARENT_TIMEOUT_MS = 2_000;
+
   private static final long FILE_CHECK_INTERVAL_MS = 10_000;
 
   private final ReplicaContext context;
@@ -44,6 +48,7 @@ public final class BaseStateLoader {
   private boolean hasOtherCopy;
   private int retryCount;
   private long nextFileCheckMs;
+  private long firstRemoteRequestMs = Long.MIN_VALUE;
   private long reopeningDueMs = Long.MAX_VALUE;
 
   public BaseStateLoader(
@@ -65,7 +70,16 @@ public final class BaseStateLoader {
   public void startLoading(boolean hasOtherCopy, Runnable onFileSize) {
     this.hasOtherCopy = hasOtherCopy;
     this.onFileSize = onFileSize;
+    if (hasLocalParent()) {
+      firstRemoteRequestMs = context.getNowMs() + LOCAL_PARENT_TIMEOUT_MS;
+      context.environment.schedule(LOCAL_PARENT_TIMEOUT_MS, this::addSources);
+    }
     selectSource();
+  }
+
+  /** Returns whether the base state is that of a split, and the host has a copy that shares it. */
+  public boolean hasLocalParent() {
+    return hasOtherCopy && base.hasParentShard();
   }
 
   private void selectSource() {
@@ -88,7 +102,9 @@ public final class BaseStateLoader {
 
   public void addSources() {
     if (download != null) {
-      role.listSourceHosts(context.localHost).forEach(download::addSource);
+      if (context.getNowMs() >= firstRemoteRequestMs) {
+        role.listSourceHosts(context.localHost).forEach(download::addSource);
+      }
       if (hasOtherCopy) {
         download.addSource(context.localHost);
       }
@@ -212,7 +228,7 @@ public final class BaseStateLoader {
     transitionTo(next);
     stateImport =
         snapshots.startImport(
-            base.getStateRoot(),
+            base,
             /* mayUseBase= */ next == DataState.DOWNLOADING && retryCount == 0,
             this::scheduleRetry);
     return stateImport;

@@ -10,6 +10,7 @@ import io.cordon.cluster.operator.RetiredKeys;
 import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochTransition;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -175,7 +176,8 @@ public record ChangeChecks(boolean force) {
               context.clients(),
               context.shards(),
               context.roster().getActiveDomains(),
-              context.quorumEndsEpochs()));
+              context.quorumEndsEpochs(),
+              context.maxShardCount()));
       return false;
     } catch (InvalidMessageException e) {
       return Objects.equals(e.getMessage(), error.getMessage());
@@ -324,6 +326,7 @@ public record ChangeChecks(boolean force) {
             state.getLogTimeMs()),
         objects,
         runningDomains,
-        EpochTransition.requiresQuorum(cluster));
+        EpochTransition.requiresQuorum(cluster),
+        InitialShard.getMaxShardCount(cluster.getGenesis()));
   }
 }

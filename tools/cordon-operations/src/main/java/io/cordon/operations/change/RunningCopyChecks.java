@@ -105,7 +105,8 @@ public final class RunningCopyChecks {
             context.clients(),
             context.shards(),
             context.runningDomains(),
-            context.quorumEndsEpochs())
+            context.quorumEndsEpochs(),
+            context.maxShardCount())
         .validateChange(change);
   }
 

@@ -33,7 +33,8 @@ class ClientLimitTest {
             new ChangeContext.ClientStatus(List.of(), enrolled, 0),
             List.of(),
             cluster.getRoster().getActiveDomains(),
-            /* quorumEndsEpochs= */ true);
+            /* quorumEndsEpochs= */ true,
+            /* maxShardCount= */ 1);
     List<OperatorChange> parts =
         IntStream.range(0, 2_001).mapToObj(ClientLimitTest::createPart).toList();
 

@@ -177,7 +177,8 @@ class RunningCopyChecksTest {
             new ChangeContext.ClientStatus(List.of(), List.of(), 0),
             List.of(object),
             roster.getActiveDomains(),
-            /* quorumEndsEpochs= */ true);
+            /* quorumEndsEpochs= */ true,
+            /* maxShardCount= */ 1);
     RunningCopyChecks.validateChange(context, change.build(), statuses);
   }
 
