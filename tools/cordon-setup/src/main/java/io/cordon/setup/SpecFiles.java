@@ -78,6 +78,7 @@ final class SpecFiles {
     int line = 1;
     try (CSVParser parser = CSVParser.parse(text, format)) {
       for (CSVRecord record : parser) {
+        checkQuotes(file, line, header, record, format.getDelimiterString());
         if (record.stream().anyMatch(cell -> !cell.isBlank())) {
           if (header.isEmpty()) {
             header = record.stream().map(SpecValue::normalizeKey).toList();
@@ -104,6 +105,28 @@ final class SpecFiles {
       throw new InvalidFileException(file, "has no rows below a header");
     }
     return rows;
+  }
+
+  /**
+   * Refuses a value that spans lines and can contain the start of a row. Two unpaired quotes, such
+   * as ditto marks, enclose the rows between them, and nothing else validates a comment.
+   */
+  private static void checkQuotes(
+      Path file, int line, List<String> header, CSVRecord record, String delimiter)
+      throws InvalidFileException {
+    long leadingColumnCount =
+        header.stream().takeWhile(COMMENT_COLUMN.asMatchPredicate().negate()).count();
+    for (int column = 0; column < record.size(); column++) {
+      String cell = record.get(column);
+      int lineBreakCount = cell.split("\r\n|\r|\n", -1).length - 1;
+      if (lineBreakCount > 0
+          && cell.split(delimiter, -1).length > Math.max(1, leadingColumnCount)) {
+        throw new InvalidFileException(
+            file,
+            "line %d: the quote in column %d ends on line %d, so the value may contain rows; remove the quotes, or put the value on one line"
+                .formatted(line, column + 1, line + lineBreakCount));
+      }
+    }
   }
 
   private static SpecValue convertRow(Path file, int line, List<String> header, CSVRecord record)

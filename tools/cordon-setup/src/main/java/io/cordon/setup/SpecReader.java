@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads {@code cluster.yaml} and its host inventory. Errors name the file, line and cause. */
@@ -23,7 +22,6 @@ public final class SpecReader {
   static final int MAX_PORT = 65_535;
   private static final int MAX_OPERATORS = 16;
   private static final int MAX_STANDBYS = 5;
-  private static final Pattern ADDRESS_PATTERN = Pattern.compile("[a-z0-9._:-]{1,253}");
   private static final List<String> ROOT_KEYS =
       List.of(
           "name",
@@ -186,10 +184,7 @@ public final class SpecReader {
       String domainName, SpecValue host, int defaultPort, int defaultCapacity)
       throws InvalidFileException {
     String name = host.getField(host.findField("host") != null ? "host" : "name").getIdentifier();
-    String address = host.getField("address").getText().toLowerCase(Locale.ROOT);
-    if (!ADDRESS_PATTERN.matcher(address).matches() || address.matches("[^:]*:[^:]*")) {
-      throw host.createError("address '" + address + "' is not a host name or IP address");
-    }
+    String address = HostAddresses.readAddress(host.getField("address"));
     int port = host.getInteger("port", 1, MAX_PORT - 1, defaultPort);
     return new ClusterSpec.HostSpec(
         name,
