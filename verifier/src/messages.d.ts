@@ -90,6 +90,7 @@ export interface View {
   shard: number;
   number: bigint;
   replica_count: number;
+  object_ranges: number[];
   end_time_ms: bigint;
   members: { replica_id: bigint; host: number; domain: number; join_height: bigint }[];
 }

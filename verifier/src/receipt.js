@@ -7,6 +7,7 @@ import { checkRule } from "./rules.js";
 /** @import { CommitCertificate, Receipt, ReceiptRecord, View } from "./messages.js" */
 
 const RESULT_STATUS_EXECUTED = 1;
+const MAX_OBJECT_COUNT = 4096;
 const FORGEABLE_WARNING =
   "The signers are at most f domains, under protocol version 2 or before an increase of f. The record proves that they signed the result, not that it is correct.";
 
@@ -47,8 +48,7 @@ export function verifyReceipt(
   );
   checkRule(
     "R4",
-    header.shard === request.object &&
-      result.request_digest.equals(hashMessage("request", request)),
+    result.request_digest.equals(hashMessage("request", request)),
     "the receipt is for another request",
   );
   checkRule(
@@ -60,7 +60,12 @@ export function verifyReceipt(
   const view = views.views.find(
     ({ shard, number }) => shard === header.shard && number === header.view,
   );
-  checkRule("R6", view, `view ${header.view} of object ${header.shard} is not certified`);
+  checkRule("R6", view, `view ${header.view} of shard ${header.shard} is not certified`);
+  checkRule(
+    "R4",
+    hasObject(view, request.object),
+    `view ${view.number} of shard ${view.shard} does not have object ${request.object}`,
+  );
   const { max_request_lifetime_ms, view_window_ms } = chain.genesis.parameters;
   const ageMs =
     request.deadline_ms -
@@ -127,7 +132,7 @@ export function verifyReceipt(
     kind: "receipt",
     client: request.client,
     client_name: chain.genesis.clients.find(({ id }) => id === request.client)?.name,
-    object: header.shard,
+    object: request.object,
     height: String(result.height),
     index: result.index,
     log_time_ms: String(result.log_time_ms),
@@ -137,6 +142,18 @@ export function verifyReceipt(
     forgeable_by_group: isForgeable,
     ...(isForgeable && { warning: FORGEABLE_WARNING }),
   };
+}
+
+/**
+ * @param {View} view
+ * @param {number} object
+ */
+function hasObject({ shard, object_ranges: bounds }, object) {
+  if (bounds.length === 0) return object === shard;
+  const isWellFormed =
+    bounds.length % 2 === 0 &&
+    bounds.every((bound, index) => bound > (bounds[index - 1] ?? -1) && bound <= MAX_OBJECT_COUNT);
+  return isWellFormed && bounds.filter((bound) => bound <= object).length % 2 === 1;
 }
 
 /**

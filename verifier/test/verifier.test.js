@@ -26,6 +26,7 @@ function readVectors(name) {
 
 const generated = readVectors("generated");
 const ownEpochs = readVectors("generated/own-epochs");
+const shards = readVectors("generated/shards");
 const cluster = readVectors("real-receipt");
 const epochText = readFileSync(join(generated.genesisFile, "../epochs.json"), "utf8");
 const readEpochs = () => parseEpochs(generated.genesis, epochText);
@@ -36,6 +37,7 @@ for (const { genesis, vectors } of [
   cluster,
   readVectors("real-exclusion"),
   readVectors("generated/epoch-ends"),
+  shards,
 ]) {
   const readKnownEpochs = vectors === generated.vectors ? readEpochs : undefined;
   for (const { name, broken_rule, record } of vectors) {
@@ -54,6 +56,13 @@ for (const { genesis, vectors } of [
     }
   }
 }
+
+test("a receipt names the request's object, whichever shard signed it", () => {
+  for (const { record } of shards.vectors.filter(({ broken_rule }) => broken_rule === "")) {
+    const report = verifyRecord(shards.genesis, Buffer.from(record, "base64"));
+    assert.equal("object" in report && report.object, 6);
+  }
+});
 
 test("an epoch file with a record's own epochs does not change its verdict", () => {
   for (const { name, broken_rule, record } of ownEpochs.vectors) {

@@ -15,12 +15,17 @@ public final class ClientWarmup {
   private static final long TRACKING_TIMEOUT_MS = 1_000;
 
   private final ClusterQueries queries;
-  private final IntFunction<ClientLoop> loopSelector;
+  private final IntFunction<ClientLoop> hostLoopSelector;
+  private final IntFunction<ClientLoop> objectLoopSelector;
 
-  /** {@code loopSelector} returns the loop of an object's requests, or of a host's queries. */
-  ClientWarmup(ClusterQueries queries, IntFunction<ClientLoop> loopSelector) {
+  /** The selectors return the loop of a host's queries and of an object's requests. */
+  ClientWarmup(
+      ClusterQueries queries,
+      IntFunction<ClientLoop> hostLoopSelector,
+      IntFunction<ClientLoop> objectLoopSelector) {
     this.queries = queries;
-    this.loopSelector = loopSelector;
+    this.hostLoopSelector = hostLoopSelector;
+    this.objectLoopSelector = objectLoopSelector;
   }
 
   /**
@@ -30,7 +35,7 @@ public final class ClientWarmup {
   public VerifiedState waitForRecentState(long timeoutMs) throws IOException {
     Deadline deadline = new Deadline(timeoutMs);
     Deadline trackingDeadline = new Deadline(Math.min(timeoutMs / 2, TRACKING_TIMEOUT_MS));
-    loopSelector.apply(0).startCore();
+    hostLoopSelector.apply(0).startCore();
     while (!trackingDeadline.hasPassed()) {
       if (queries.findRecentState() instanceof VerifiedState state) {
         return state;
@@ -45,15 +50,16 @@ public final class ClientWarmup {
     Roster roster = queries.getRoster();
     IntStream.range(0, roster.getHostCount())
         .filter(roster::isActiveHost)
-        .forEach(host -> loopSelector.apply(host).prepareConnection(host, roster.getHost(host)));
+        .forEach(
+            host -> hostLoopSelector.apply(host).prepareConnection(host, roster.getHost(host)));
   }
 
   /** Starts the connections for a request's hedges and its receipt's audit. Does not block. */
   public void connectToMembers(int object) {
     if (queries.findNewestState() instanceof VerifiedState state) {
-      for (Member member : state.getView(object).getMembersList()) {
+      for (Member member : state.getViewOfObject(object).getMembersList()) {
         int host = member.getHost();
-        loopSelector.apply(object).prepareConnection(host, state.getRoster().getHost(host));
+        objectLoopSelector.apply(object).prepareConnection(host, state.getRoster().getHost(host));
       }
     }
   }

@@ -6,6 +6,7 @@ import io.cordon.client.core.ClientSession;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.EpochFile;
@@ -46,9 +47,9 @@ import org.slf4j.LoggerFactory;
 /**
  * An asynchronous, thread-safe client for any number of client keys over shared connections.
  *
- * <p>Worker threads sign requests and verify receipts. Objects, and queried hosts, are divided
- * among event loops, one for every four workers. Futures complete on an event loop, so dependent
- * actions must not block.
+ * <p>Worker threads sign requests and verify receipts. Shards, and queried hosts, are divided among
+ * event loops, one for every four workers. Futures complete on an event loop, so dependent actions
+ * must not block.
  */
 public final class CordonClient implements AutoCloseable {
   public static final int WORKERS_PER_LOOP = 4;
@@ -61,6 +62,7 @@ public final class CordonClient implements AutoCloseable {
   private static final int RANDOM_ID_PREFIX_BYTES = 12;
 
   private final ClusterIdentity cluster;
+  private final ShardMap initialShards;
   private final List<ExecutorService> workers = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
   private final ClientSession session;
@@ -80,6 +82,7 @@ public final class CordonClient implements AutoCloseable {
 
   private CordonClient(ClusterIdentity cluster, ClientOptions options) {
     this.cluster = cluster;
+    initialShards = ShardMap.ofInitialShards(cluster.getInitialShards());
     pendingPermits = new Semaphore(options.maxPendingRequests());
     new SecureRandom().nextBytes(requestIdPrefix);
     ThreadFactory threads = Thread.ofPlatform().daemon().name("cordon-client-", 0).factory();
@@ -112,7 +115,8 @@ public final class CordonClient implements AutoCloseable {
     keyFilter =
         new RevokedKeyFilter(
             revocations,
-            submission -> selectLoop(submission.request().getObject()).submitRequest(submission));
+            submission ->
+                selectObjectLoop(submission.request().getObject()).submitRequest(submission));
     epochChains = new EpochChainCache(cluster, queries);
   }
 
@@ -362,7 +366,7 @@ public final class CordonClient implements AutoCloseable {
   }
 
   public ClientWarmup getWarmup() {
-    return new ClientWarmup(queries, this::selectLoop);
+    return new ClientWarmup(queries, this::selectLoop, this::selectObjectLoop);
   }
 
   /** Starts following the certified state, which otherwise begins with the first request. */
@@ -430,7 +434,7 @@ public final class CordonClient implements AutoCloseable {
         : outcome;
   }
 
-  /** Returns when the log runs and every object has a quorum of members that say they serve. */
+  /** Returns when the log runs and every shard has a quorum of members that say they serve. */
   public void waitUntilServing(long timeoutMs) throws IOException {
     startTracking();
     new ServingProbe(queries).waitUntilServing(new Deadline(timeoutMs));
@@ -459,6 +463,14 @@ public final class CordonClient implements AutoCloseable {
 
   private ClientLoop selectLoop(int index) {
     return loops.get(Math.floorMod(index, loops.size()));
+  }
+
+  /** A shard's requests share a loop, and so its replies and audits, unless loops would be idle. */
+  private ClientLoop selectObjectLoop(int object) {
+    return selectLoop(
+        cluster.isKnownObject(object) && initialShards.getShardCount() >= loops.size()
+            ? initialShards.getShardOf(object)
+            : object);
   }
 
   private ByteString createId(long sequence) {

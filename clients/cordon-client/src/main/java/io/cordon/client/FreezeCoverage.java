@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The domains that have answered for all their signatures on a frozen object. A domain
- * <i>covers</i> a height if each host that it has had since that height was ordered has
- * acknowledged the freeze, with records that began earlier.
+ * The domains that have answered for all their signatures on a frozen shard. A domain <i>covers</i>
+ * a height if each host that it has had since that height was ordered has acknowledged the freeze,
+ * with records that began earlier.
  */
 public final class FreezeCoverage {
   private final long freezeId;

@@ -78,21 +78,20 @@ public final class MaintenanceCalls {
         .getBackupChunk();
   }
 
-  /** Fences the host's member of {@code object} if that has failed, and returns its results. */
-  public HostStatus prepareRecovery(int host, ClientKey backupKey, int object) throws IOException {
+  /** Fences the host's member of {@code shard} if that has failed, and returns its results. */
+  public HostStatus prepareRecovery(int host, ClientKey backupKey, int shard) throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedShard(object)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setFailedShard(shard)),
             ReplyCase.HOST_STATUS)
         .getHostStatus();
   }
 
-  /** Returns the states of {@code object} that the host claims to have. */
-  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int object)
-      throws IOException {
+  /** Returns the states of {@code shard} that the host claims to have. */
+  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int shard) throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(object)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(shard)),
             ReplyCase.STATE_OFFERS)
         .getStateOffers();
   }

@@ -26,6 +26,11 @@ public sealed interface Outcome {
     }
 
     public int getObject() {
+      return request.getRequest().getObject();
+    }
+
+    /** Returns the shard that signed the receipt. A split can have moved the object since. */
+    public int getShard() {
       return receipt.getHeader().getShard();
     }
 
@@ -79,7 +84,7 @@ public sealed interface Outcome {
 
   /** Why members ask for fewer requests. */
   enum BackoffCause {
-    /** The object, or the hosts that hold it, get more requests than they complete. */
+    /** The object's shard, or the hosts that hold it, get more requests than they complete. */
     OVERLOADED,
 
     /** The client exceeds its {@code rate_limit}. */
@@ -92,7 +97,9 @@ public sealed interface Outcome {
     INVALID_REQUEST,
     /** Not sent: the client is closed or has too many pending requests. */
     CLIENT_UNAVAILABLE,
-    /** Not sent: there is no recent certified state, or the object has fewer than q members. */
+    /**
+     * Not sent: there is no recent certified state, or the object's shard has fewer than q members.
+     */
     CLUSTER_UNAVAILABLE,
     /** Certified: the request id was used before with another payload. */
     REQUEST_ID_REUSED,

@@ -108,7 +108,7 @@ public final class ReceiptHeights {
     }
     AbandonHeights.Builder action =
         AbandonHeights.newBuilder()
-            .setObject(view.getShard())
+            .setObject(Views.getObjects(view).getFirstObject())
             .setFirstHeight(height + 1)
             .setExpectedView(view.getNumber())
             .setExpectedCertifiedHeight(fenced.getKey());
@@ -122,7 +122,7 @@ public final class ReceiptHeights {
   }
 
   /**
-   * As {@link #planAbandonment}, for a frozen object. It orders no further request, and a host that
+   * As {@link #planAbandonment}, for a frozen shard. It orders no further request, and a host that
    * has acknowledged the freeze signs nothing more. So a height also has no receipt if no host has
    * a record of it, and one of any receipt's correct signers has answered.
    */
@@ -147,7 +147,7 @@ public final class ReceiptHeights {
       height--;
     }
     return AbandonHeights.newBuilder()
-        .setObject(order.currentView().getShard())
+        .setObject(Views.getObjects(order.currentView()).getFirstObject())
         .setFirstHeight(height + 1)
         .setExpectedView(order.currentView().getNumber())
         .setExpectedFreezeId(coverage.getFreezeId())

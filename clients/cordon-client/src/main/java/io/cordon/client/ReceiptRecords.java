@@ -35,7 +35,7 @@ public final class ReceiptRecords {
         .setReceipt(
             outcome
                 .state()
-                .createViewProof(outcome.getObject(), outcome.receipt().getHeader().getView())
+                .createViewProof(outcome.getShard(), outcome.receipt().getHeader().getView())
                 .setRequest(outcome.request().toBuilder().clearSignature())
                 .setReceipt(outcome.receipt()))
         .build();

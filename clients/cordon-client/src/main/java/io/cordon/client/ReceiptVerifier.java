@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReceiptVerifier {
   private static final int MAX_CACHED_HEADERS = 4096;
 
-  /** The certified context of one object. */
+  /** The certified context of one shard. */
   public record CertifiedViews(Roster roster, ShardViews views, long logTimeMs) {
-    public CertifiedViews(VerifiedState state, int object) {
-      this(state.getRoster(), state.getObjectViews(object), state.getLogTimeMs());
+    public CertifiedViews(VerifiedState state, int shard) {
+      this(state.getRoster(), state.getShardViews(shard), state.getLogTimeMs());
     }
   }
 
@@ -57,23 +57,24 @@ public final class ReceiptVerifier {
 
   /**
    * Returns {@code receipt} with exactly q valid signatures and no endorsement. They are from
-   * members of distinct domains, none of them excluded, in a view that was current at most the view
-   * window before {@code sendTimeMs}.
+   * members of distinct domains, none of them excluded, in a view that has the request's object and
+   * was current at most the view window before {@code sendTimeMs}.
    */
   public Receipt verifyReceipt(
       Request request, long sendTimeMs, Receipt receipt, CertifiedViews certified)
       throws InvalidMessageException {
     ResultHeader header = receipt.getHeader();
-    if (header.getShard() != request.getObject()) {
-      throw new InvalidMessageException(
-          "receipt is for object %d, expected %d", header.getShard(), request.getObject());
-    }
     if (!receipt.getResult().getRequestDigest().equals(MessageDigests.hashRequest(request))) {
       throw new InvalidMessageException("receipt is for another request");
     }
     MerkleTree.verifyPath(
         MessageDigests.hashResult(receipt.getResult()), receipt.getPath(), header.getResultsRoot());
     View view = findCurrentView(header, sendTimeMs, certified);
+    if (!Views.getObjects(view).contains(request.getObject())) {
+      throw new InvalidMessageException(
+          "receipt is of view %d of shard %d, which does not have object %d",
+          view.getNumber(), view.getShard(), request.getObject());
+    }
     long epoch = certified.roster().getEpoch();
     CheckedSignatures checked = checkedHeaders.get(header);
     if (checked == null
@@ -145,7 +146,7 @@ public final class ReceiptVerifier {
       }
     }
     throw new InvalidMessageException(
-        "view %d is not a recent certified view of object %d", header.getView(), header.getShard());
+        "view %d is not a recent certified view of shard %d", header.getView(), header.getShard());
   }
 
   /** Verifies at most one signature per domain, which bounds the cost of a forged receipt. */

@@ -16,7 +16,10 @@ final class ReplyLimits {
   /** Exceeds a full batch's receipts, a backup chunk, and a state with hundreds of epochs. */
   private static final int BASE_BYTES = (1 << 20) + (64 << 10);
 
-  /** A certified state has the views, the head and the learners of each object. */
+  /**
+   * A certified state has the views, the head and the learners of each shard. Splits can give every
+   * object a shard.
+   */
   private static final int BYTES_PER_OBJECT = 256;
 
   /** A page of the history can end with a whole membership, and a status lists every copy. */

@@ -13,7 +13,7 @@ final class ServingProbe {
   private static final long POLL_INTERVAL_MS = 200;
   private static final long QUERY_TIMEOUT_MS = 5_000;
 
-  /** Once every object has a quorum, the remaining members get this long to start too. */
+  /** Once every shard has a quorum, the remaining members get this long to start too. */
   private static final long STRAGGLER_WAIT_MS = 3_000;
 
   private final ClusterQueries queries;
@@ -44,7 +44,7 @@ final class ServingProbe {
     throw new IOException("the cluster is not serving: " + reason);
   }
 
-  /** Returns whether all members serve, and throws if an object has no serving quorum. */
+  /** Returns whether all members serve, and throws if a shard has no serving quorum. */
   private boolean probeCluster(Deadline deadline) throws IOException {
     VerifiedState state = queries.fetchState(deadline.limitTo(QUERY_TIMEOUT_MS));
     if (!state.isRecent(queries.getParameters(), queries.getLogTimeMs())) {
@@ -52,11 +52,11 @@ final class ServingProbe {
     }
     Map<Integer, HostStatus> statuses = queries.queryHosts(deadline.limitTo(QUERY_TIMEOUT_MS));
     boolean allMembersServe = true;
-    for (int object = 0; object < state.getObjectCount(); object++) {
-      if (Views.getLearners(state.getGlobalState(), object).getLacksHolders()) {
-        throw new IOException(Copies.describeMissingHolders(object, state.getRoster()));
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      if (Views.getLearners(state.getGlobalState(), shard).getLacksHolders()) {
+        throw new IOException(Copies.describeMissingHolders(shard, state.getRoster()));
       }
-      View view = state.getView(object);
+      View view = state.getView(shard);
       long servingCount =
           view.getMembersList().stream()
               .map(member -> HostStatuses.findReplica(statuses, member))
@@ -64,8 +64,8 @@ final class ServingProbe {
               .count();
       if (servingCount < Views.getQuorum(view)) {
         throw new IOException(
-            "object %d has %d serving members, expected at least %d"
-                .formatted(object, servingCount, Views.getQuorum(view)));
+            "shard %d has %d serving members, expected at least %d"
+                .formatted(shard, servingCount, Views.getQuorum(view)));
       }
       allMembersServe &= servingCount == view.getMembersCount();
     }

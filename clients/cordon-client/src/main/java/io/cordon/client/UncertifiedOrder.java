@@ -17,8 +17,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The view in which each of an object's latest heights was ordered. Only that view's members can
- * sign the height, whatever the group has become since.
+ * The view in which each of a shard's latest heights was ordered. Only that view's members can sign
+ * the height, whatever the group has become since.
  *
  * @param viewsByHeight consecutive heights up to {@code headHeight}, as far as hosts supplied them
  */

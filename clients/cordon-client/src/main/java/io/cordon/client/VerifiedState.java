@@ -7,6 +7,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
@@ -16,10 +17,12 @@ import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ReceiptRecord;
+import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.ShardViews;
 import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.proto.StateSummary;
 import io.cordon.protocol.proto.View;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,8 +121,7 @@ public final class VerifiedState {
     if (reusable != null && reusable.views.getRoot().equals(summary.getViewsRoot())) {
       return new VerifiedState(chain, certificate, reusable.views, details);
     }
-    ViewsTree views = new ViewsTree(reply.getViewsList());
-    checkDigest("views", views.getRoot(), summary.getViewsRoot());
+    ViewsTree views = new ViewsTree(reply.getViewsList(), summary.getViewsRoot());
     return new VerifiedState(chain, certificate, views, details);
   }
 
@@ -147,7 +149,7 @@ public final class VerifiedState {
     checkDigest("membership", roster.getDigest(), statement.getSummary().getMembershipDigest());
   }
 
-  private static void checkDigest(String part, ByteString actual, ByteString certified)
+  static void checkDigest(String part, ByteString actual, ByteString certified)
       throws InvalidMessageException {
     if (!actual.equals(certified)) {
       throw new InvalidMessageException("digest of the %s does not match the certificate", part);
@@ -199,18 +201,43 @@ public final class VerifiedState {
     return views.getObjectCount();
   }
 
-  /** Returns the object's current view. */
-  public View getView(int object) {
-    return getObjectViews(object).getViewsList().getLast();
+  /** Returns the number of shards, which grows with each split. */
+  public int getShardCount() {
+    return listViews().size();
   }
 
-  public ShardViews getObjectViews(int object) {
-    return views.getObjectViews(object);
+  public ShardMap getShardMap() {
+    return views.getShardMap();
+  }
+
+  /** Returns the current view of each shard. */
+  public List<View> listViews() {
+    return views.listCurrentViews();
+  }
+
+  /** Returns the shard's current view. */
+  public View getView(int shard) {
+    return listViews().get(shard);
+  }
+
+  /** Returns the current view of the shard that has {@code object}. */
+  public View getViewOfObject(int object) {
+    return getView(getShardMap().getShardOf(object));
+  }
+
+  public ShardViews getShardViews(int shard) {
+    return views.getShardViews(shard);
+  }
+
+  /** Returns whether {@code header} names a shard or a view that is later than this state. */
+  public boolean precedesHeader(ResultHeader header) {
+    return Integer.compareUnsigned(header.getShard(), getShardCount()) >= 0
+        || header.getView() > getView(header.getShard()).getNumber();
   }
 
   /** Returns a record with the fields that certify one of this state's views. */
-  ReceiptRecord.Builder createViewProof(int object, long viewNumber) {
-    return views.createProof(object, viewNumber).setCertificate(certificate);
+  ReceiptRecord.Builder createViewProof(int shard, long viewNumber) {
+    return views.createProof(shard, viewNumber).setCertificate(certificate);
   }
 
   boolean hasDetails() {
@@ -223,8 +250,8 @@ public final class VerifiedState {
   }
 
   /** Only a state from a detailed query has order heads. */
-  public OrderHead getHead(int object) {
-    return getDetails().getHeads(object);
+  public OrderHead getHead(int shard) {
+    return getDetails().getHeads(shard);
   }
 
   private CertifiedState getDetails() {

@@ -184,7 +184,7 @@ class ClusterQueriesTest {
     state.getViewsBuilder(0).removeViews(1);
     assertThatThrownBy(
             () -> VerifiedState.verifyState(cluster.getIdentity(), null, false, state.build()))
-        .hasMessageContaining("views at index 1 are of objects [0, 1]");
+        .hasMessageContaining("views at index 1 are of shards [0, 1]");
   }
 
   @Test

@@ -78,7 +78,7 @@ class VerificationTest {
         authority.createReceipt(request.toBuilder().setClient(1).build(), PAYLOAD),
         "another request");
     View otherObject = authority.getView(1);
-    assertRejected(signWith(otherObject, otherObject.getMembersList()), "for object 1");
+    assertRejected(signWith(otherObject, otherObject.getMembersList()), "view of shard 1");
     Receipt.Builder altered = receipt.toBuilder();
     altered.getResultBuilder().setPayload(ByteString.copyFromUtf8("denied"));
     assertRejected(altered.build(), "Merkle path");

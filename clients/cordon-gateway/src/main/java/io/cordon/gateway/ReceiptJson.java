@@ -10,6 +10,7 @@ import io.cordon.client.ReceiptRecords;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Receipt;
+import io.cordon.protocol.proto.ReceiptRecord;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.VerifiableRecord;
@@ -78,13 +79,14 @@ public final class ReceiptJson {
 
   /** Adds the result and its position to {@code json}, and returns it. */
   public static ObjectNode addResult(
-      ObjectNode json, ServiceCodec codec, Receipt receipt, Roster roster) {
+      ObjectNode json, ServiceCodec codec, ReceiptRecord record, Roster roster) {
+    Receipt receipt = record.getReceipt();
     Result result = receipt.getResult();
 
     json.set("result", Json.convertToTree(codec.decodeResult(result.getPayload().toByteArray())));
     ArrayNode signers =
         json.putObject("receipt")
-            .put("object", receipt.getHeader().getShard())
+            .put("object", record.getRequest().getRequest().getObject())
             .put("view", receipt.getHeader().getView())
             .put("height", result.getHeight())
             .put("index", result.getIndex())
@@ -101,7 +103,7 @@ public final class ReceiptJson {
       Roster roster,
       boolean withRecord) {
     ObjectNode response = Json.createObject().set("request", request);
-    addResult(response, codec, record.getReceipt().getReceipt(), roster);
+    addResult(response, codec, record.getReceipt(), roster);
     ObjectNode receipt = response.withObjectProperty("receipt");
     if (ReceiptRecords.usesEpochFile(record)) {
       receipt

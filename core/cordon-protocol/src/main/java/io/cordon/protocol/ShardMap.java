@@ -23,6 +23,10 @@ public final class ShardMap {
     return new ShardMap(currentViews.stream().map(Views::getObjects).toList());
   }
 
+  public static ShardMap ofInitialShards(List<InitialShard> shards) {
+    return new ShardMap(shards.stream().map(InitialShard::getObjects).toList());
+  }
+
   public int getShardCount() {
     return objectsByShard.size();
   }

@@ -72,7 +72,7 @@ final class SampleRecords {
   final List<ExecutionInput> inputs = new ArrayList<>();
   final List<ExecutedBatch> outputs = new ArrayList<>();
 
-  private static TestCluster createKeys(int genesisVersion) {
+  static TestCluster.Builder createKeys(int genesisVersion) {
     return TestCluster.newBuilder()
         .setProtocolVersion(2)
         .setHostCounts(1, 4, 1, 1, 1, 1, 1)
@@ -99,8 +99,7 @@ final class SampleRecords {
                   .getClientsBuilder(1)
                   .setRateLimit(300);
               genesis.getParametersBuilder().clearSpareCount();
-            })
-        .build();
+            });
   }
 
   SampleRecords() {
@@ -108,7 +107,7 @@ final class SampleRecords {
   }
 
   SampleRecords(int genesisVersion) {
-    keys = createKeys(genesisVersion);
+    keys = createKeys(genesisVersion).build();
     signer = new MessageSigner(keys, _ -> true);
     executor = new BatchExecutor(keys.getIdentity(), new RequestAuthenticator(keys.getIdentity()));
     ClientDirectory clients =

@@ -44,6 +44,9 @@ final class VectorFiles {
         directory.resolve(EpochEndVectors.DIRECTORY_NAME),
         epochEnds.samples.keys.getIdentity(),
         epochEnds.vectors);
+    ShardVectors shards = new ShardVectors();
+    writeDirectory(
+        directory.resolve(ShardVectors.DIRECTORY_NAME), shards.keys.getIdentity(), shards.vectors);
   }
 
   private static void writeDirectory(

@@ -49,7 +49,7 @@ class RecordVectorsTest {
     try (Stream<Path> files = Files.walk(directory)) {
       names = files.filter(Files::isRegularFile).map(directory::relativize).toList();
     }
-    assertThat(names).hasSize(16);
+    assertThat(names).hasSize(18);
     for (Path name : names) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
@@ -123,6 +123,18 @@ class RecordVectorsTest {
   void aReceiptOfVersion5OutlastsReadmissions() throws Exception {
     for (RecordVectors.Vector vector : new ReadmissionVectors(new SampleRecords()).vectors) {
       assertVerdict(createChecker("generated/" + ReadmissionVectors.DIRECTORY_NAME), vector);
+    }
+  }
+
+  @Test
+  void aReceiptIsValidOnlyIfItsViewHasTheObject() throws Exception {
+    RecordChecker checker = createChecker("generated/" + ShardVectors.DIRECTORY_NAME);
+    for (RecordVectors.Vector vector : new ShardVectors().vectors) {
+      assertVerdict(checker, vector);
+      if (vector.rule().isEmpty()) {
+        assertThat(checker.verifyFile(vector.record()).findPath("object").asInt())
+            .isEqualTo(ShardVectors.OBJECT);
+      }
     }
   }
 

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A violation, or a replacement that only faulty spare domains or a restore could have made.
  *
- * @param promise {@code P2}, {@code P3}, {@code P4} or {@code capacity}
- * @param object null if the finding is not about one object
+ * @param promise {@code P2}, {@code P3}, {@code P4}, {@code capacity} or {@code shards}
+ * @param object the first object of the finding's shard, or null if it is not about one shard
  * @param unreadyDomains empty for a violation; otherwise the domains whose spare never became ready
  */
 public record Finding(

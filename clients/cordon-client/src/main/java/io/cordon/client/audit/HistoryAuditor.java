@@ -26,9 +26,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays a management history and reports violations of P2, P3, P4 and host capacity. It shares no
- * code with the state machine that wrote the history. For P3 it checks the corroborations; the
- * evidence itself is exported and verified separately.
+ * Replays a management history and reports violations of P2, P3, P4, host capacity and the rules of
+ * shards. It shares no code with the state machine that wrote the history. For P3 it checks the
+ * corroborations; the evidence itself is exported and verified separately.
  */
 public final class HistoryAuditor {
   /** P4's bound, in active time during which a spare domain existed. */
@@ -54,7 +54,7 @@ public final class HistoryAuditor {
   /** Replaces the finding at {@code findingIndex} if a restore ends the vacancy. */
   private record PendingWarning(int findingIndex, Finding warning) {}
 
-  private record Candidate(int object, int host) {}
+  private record Candidate(int shard, int host) {}
 
   private final List<Finding> findings = new ArrayList<>();
   private final Map<Integer, View> views = new TreeMap<>();
@@ -66,10 +66,12 @@ public final class HistoryAuditor {
   private final BitSet drainingHosts = new BitSet();
   private final BitSet reportedHosts = new BitSet();
   private final BitSet reportedDomains = new BitSet();
+  private final ShardAuditor shardAuditor;
   private Roster roster;
 
   private HistoryAuditor(Genesis genesis) {
     roster = new Roster(genesis.getMembership());
+    shardAuditor = new ShardAuditor(genesis, findings::add);
   }
 
   /**
@@ -107,6 +109,7 @@ public final class HistoryAuditor {
       case MEMBERSHIP_CHANGE -> applyMembership(record.getMembershipChange().getMembership());
       case OPERATOR_CHANGE ->
           applyOperatorChange(record.getOperatorChange(), record.getLogTimeMs());
+      case SHARD_SPLIT -> shardAuditor.applySplit(record.getShardSplit());
       default -> {}
     }
   }
@@ -114,14 +117,17 @@ public final class HistoryAuditor {
   private void applyOperatorChange(OperatorChangeOutcome outcome, long logTimeMs) {
     for (OperatorAction action : outcome.getChange().getChange().getActionsList()) {
       if (action.hasRestoreObject() && outcome.getError().isEmpty()) {
-        applyRestore(action.getRestoreObject().getObject(), logTimeMs);
+        int object = action.getRestoreObject().getObject();
+        views.values().stream()
+            .filter(view -> Views.getObjects(view).contains(object))
+            .forEach(view -> applyRestore(view.getShard(), logTimeMs));
       }
     }
   }
 
   /** Only a restore shows that no host had a usable copy. The limit starts again with it. */
-  private void applyRestore(int object, long logTimeMs) {
-    Deque<Vacancy> open = vacancies.getOrDefault(object, new ArrayDeque<>());
+  private void applyRestore(int shard, long logTimeMs) {
+    Deque<Vacancy> open = vacancies.getOrDefault(shard, new ArrayDeque<>());
     for (int i = 0; i < open.size(); i++) {
       if (open.removeFirst().pendingWarning instanceof PendingWarning pending) {
         findings.set(pending.findingIndex(), pending.warning());
@@ -143,23 +149,25 @@ public final class HistoryAuditor {
   }
 
   private void applyView(View view, long logTimeMs) {
-    int object = view.getShard();
-    View previous = views.put(object, view);
+    int shard = view.getShard();
+    View previous = views.put(shard, view);
+    boolean startsChild = shardAuditor.applyView(view);
     List<Member> previousMembers = previous == null ? List.of() : previous.getMembersList();
     Set<Integer> domains = new HashSet<>();
     for (Member member : view.getMembersList()) {
       int domain = roster.getDomainOf(member.getHost());
       if (!domains.add(domain)) {
         String detail = "view %d has two members in domain %s";
-        addFinding("P2", object, detail.formatted(view.getNumber(), getDomainName(domain)));
+        addFinding("P2", shard, detail.formatted(view.getNumber(), getDomainName(domain)));
       }
       if (Views.findByReplicaId(previousMembers, member.getReplicaId()) == null) {
         checkJoin(view, member);
       }
     }
     // Only the net change counts, so that swapping a member does not restart a vacancy's clock.
-    Deque<Vacancy> open = vacancies.computeIfAbsent(object, _ -> new ArrayDeque<>());
-    int lostCount = previousMembers.size() - view.getMembersCount();
+    Deque<Vacancy> open = vacancies.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+    int lostCount =
+        (startsChild ? view.getReplicaCount() : previousMembers.size()) - view.getMembersCount();
     for (int i = 0; i < lostCount; i++) {
       open.add(new Vacancy(logTimeMs));
     }
@@ -167,7 +175,7 @@ public final class HistoryAuditor {
       open.removeFirst();
     }
     if (open.isEmpty()) {
-      vacancies.remove(object);
+      vacancies.remove(shard);
     }
   }
 
@@ -210,11 +218,15 @@ public final class HistoryAuditor {
 
   /** Checks the state after the commit of {@code record}, which lasted {@code durationMs}. */
   private void finishCommit(ManagementRecord record, long durationMs) {
+    shardAuditor.finishCommit(record.getCommitIndex());
     int[] loads = new int[roster.getHostCount()];
-    candidates.values().forEach(candidate -> loads[candidate.host()]++);
+    candidates
+        .values()
+        .forEach(
+            candidate -> loads[candidate.host()] += shardAuditor.countObjects(candidate.shard()));
     for (View view : views.values()) {
       for (Member member : view.getMembersList()) {
-        loads[member.getHost()]++;
+        loads[member.getHost()] += shardAuditor.countObjects(view.getShard());
         int domain = roster.getDomainOf(member.getHost());
         if (roster.getDomain(domain).hasExclusion() && !reportedDomains.get(domain)) {
           reportedDomains.set(domain);
@@ -227,7 +239,7 @@ public final class HistoryAuditor {
       Host entry = roster.getHost(host);
       if (loads[host] > entry.getCapacity() && !reportedHosts.get(host)) {
         reportedHosts.set(host);
-        String detail = "host %s has %d replicas at commit %d, capacity %d";
+        String detail = "host %s has copies of %d objects at commit %d, capacity %d";
         addFinding(
             "capacity",
             null,
@@ -235,51 +247,52 @@ public final class HistoryAuditor {
                 entry.getName(), loads[host], record.getCommitIndex(), entry.getCapacity()));
       }
     }
-    vacancies.forEach((object, open) -> advanceVacancyTimes(object, open, loads, durationMs));
+    vacancies.forEach((shard, open) -> advanceVacancyTimes(shard, open, loads, durationMs));
   }
 
   /** Each spare domain can fill one vacancy, the oldest first. */
-  private void advanceVacancyTimes(int object, Deque<Vacancy> open, int[] loads, long durationMs) {
+  private void advanceVacancyTimes(int shard, Deque<Vacancy> open, int[] loads, long durationMs) {
     int olderCount = 0;
     for (Vacancy vacancy : open) {
-      BitSet spareDomains = findSpareDomains(object, loads);
+      BitSet spareDomains = findSpareDomains(shard, loads);
       spareDomains.andNot(vacancy.unreadyDomains);
       if (spareDomains.cardinality() <= olderCount++
           || vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS) {
         continue;
       }
       for (Candidate candidate : candidates.values()) {
-        if (candidate.object() == object && vacancy.spareTimeMs <= PLACEMENT_LIMIT_MS) {
+        if (candidate.shard() == shard && vacancy.spareTimeMs <= PLACEMENT_LIMIT_MS) {
           vacancy.attemptedDomains.set(roster.getDomainOf(candidate.host()));
         }
       }
       vacancy.spareTimeMs += Math.max(0, durationMs);
       if (vacancy.spareTimeMs > REPLACEMENT_LIMIT_MS) {
-        reportVacancy(object, vacancy, spareDomains);
+        reportVacancy(shard, vacancy, spareDomains);
       }
     }
   }
 
   /** If the log has tried every spare domain, and all can be compromised, P4 does not apply. */
-  private void reportVacancy(int object, Vacancy vacancy, BitSet spareDomains) {
+  private void reportVacancy(int shard, Vacancy vacancy, BitSet spareDomains) {
     String detail =
         "a replica convicted at log time %d was not replaced within %d ms"
             .formatted(vacancy.logTimeMs, REPLACEMENT_LIMIT_MS);
     List<String> names = spareDomains.stream().mapToObj(this::getDomainName).toList();
     if (vacancy.unreadyDomains.cardinality() + spareDomains.cardinality() > roster.getMaxFaulty()
         || !spareDomains.stream().allMatch(vacancy.attemptedDomains::get)) {
-      if (Objects.requireNonNull(views.get(object)).getMembersCount() == 0) {
-        String reason = ": the object had no member, and operators restored it";
+      if (Objects.requireNonNull(views.get(shard)).getMembersCount() == 0) {
+        String reason = ": the group had no member, and operators restored it";
         vacancy.pendingWarning =
-            new PendingWarning(findings.size(), new Finding("P4", object, detail + reason, names));
+            new PendingWarning(
+                findings.size(), shardAuditor.createFinding("P4", shard, detail + reason, names));
       }
-      addFinding("P4", object, detail + " despite a spare domain");
+      addFinding("P4", shard, detail + " despite a spare domain");
       return;
     }
     findings.add(
-        new Finding(
+        shardAuditor.createFinding(
             "P4",
-            object,
+            shard,
             "%s: the spare in %s never became ready, and there was no other spare domain"
                 .formatted(detail, String.join(", ", names)),
             names));
@@ -288,20 +301,21 @@ public final class HistoryAuditor {
     vacancy.spareTimeMs = 0;
   }
 
-  private BitSet findSpareDomains(int object, int[] loads) {
+  private BitSet findSpareDomains(int shard, int[] loads) {
     BitSet spareDomains = new BitSet();
+    int objectCount = shardAuditor.countObjects(shard);
     for (int host = 0; host < loads.length; host++) {
-      boolean hasCapacity = loads[host] < roster.getHost(host).getCapacity();
+      boolean hasCapacity = loads[host] + objectCount <= roster.getHost(host).getCapacity();
       if (hasCapacity && roster.isActiveHost(host) && acceptsReplicas(host)) {
         spareDomains.set(roster.getDomainOf(host));
       }
     }
     for (Candidate candidate : candidates.values()) {
-      if (candidate.object() == object && acceptsReplicas(candidate.host())) {
+      if (candidate.shard() == shard && acceptsReplicas(candidate.host())) {
         spareDomains.set(roster.getDomainOf(candidate.host()));
       }
     }
-    for (Member member : Objects.requireNonNull(views.get(object)).getMembersList()) {
+    for (Member member : Objects.requireNonNull(views.get(shard)).getMembersList()) {
       spareDomains.clear(roster.getDomainOf(member.getHost()));
     }
     return spareDomains;
@@ -315,7 +329,10 @@ public final class HistoryAuditor {
     return roster.getDomain(domain).getName();
   }
 
-  private void addFinding(String promise, @Nullable Integer object, String detail) {
-    findings.add(new Finding(promise, object, detail));
+  private void addFinding(String promise, @Nullable Integer shard, String detail) {
+    findings.add(
+        shard == null
+            ? new Finding(promise, null, detail)
+            : shardAuditor.createFinding(promise, shard, detail, List.of()));
   }
 }

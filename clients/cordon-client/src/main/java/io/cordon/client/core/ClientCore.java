@@ -91,7 +91,7 @@ public final class ClientCore {
     this.environment = environment;
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     pushback = new Pushback(environment.getMonotonicTimeMs());
-    proposers = new ProposerSelector(cluster.getObjectCount(), health);
+    proposers = new ProposerSelector(health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
     retries =
         new RetryPolicy(
@@ -127,7 +127,7 @@ public final class ClientCore {
     return tracker.getState();
   }
 
-  /** Returns null if a certified state within the view window gives every object a quorum. */
+  /** Returns null if a certified state within the view window gives every shard a quorum. */
   public @Nullable String findNotReadyReason() {
     return tracker.findNotReadyReason();
   }
@@ -152,7 +152,8 @@ public final class ClientCore {
       return;
     }
     long nowMs = environment.getMonotonicTimeMs();
-    SendWindow window = pushback.selectWindow(request.getRequest());
+    int shard = tracker.getShardMap().getShardOf(request.getRequest().getObject());
+    SendWindow window = pushback.selectWindow(shard, request.getRequest().getClient());
     if (!window.tryAcquireCredit(nowMs)) {
       callback.accept(
           PendingRequest.createBackoff(
@@ -211,6 +212,11 @@ public final class ClientCore {
           attempt,
           Progress.FAILED,
           "receipt has %d bytes, limit %d".formatted(receiptBytes, MAX_RECEIPT_BYTES));
+    } else if (message.getReceipt().getResult().getStatus()
+        == ResultStatus.RESULT_STATUS_WRONG_SHARD) {
+      // It is never an outcome, so it needs no verification.
+      recordMisrouting(pending);
+      failAttempt(pending, attempt, Progress.FAILED, "the object has moved to another shard");
     } else if (message.hasReceipt()) {
       verifyReceipt(pending, attempt, message.getReceipt());
     } else {
@@ -303,9 +309,10 @@ public final class ClientCore {
       return;
     }
     VerifiedState state = getCurrentState();
-    View view = state.getView(pending.getObject());
+    View view = state.getViewOfObject(pending.getObject());
     if (!Views.hasQuorum(view)) {
-      pending.lastError = "the certified view of the object has fewer members than its quorum";
+      pending.lastError =
+          "the certified view of the object's shard has fewer members than its quorum";
       tracker.requestRefresh();
       if (state.getLogTimeMs() - view.getStartTimeMs() >= QUORUM_REPAIR_WAIT_MS) {
         completeRequest(
@@ -314,6 +321,7 @@ public final class ClientCore {
       return;
     }
     pending.lastError = "";
+    pending.shard = view.getShard();
     pending.firstSendLogTimeMs = tracker.getLogTimeMs();
     pending.firstSendHistoryLength = state.getStatement().getSummary().getHistoryLength();
     sendRequest(pending, retries.planFirstSend(pending, view, nowMs), nowMs);
@@ -327,11 +335,14 @@ public final class ClientCore {
         pending.lastError = getHostName(attempt.host) + ": connection failed";
       }
     }
-    View view = getCurrentState().getView(pending.getObject());
-    if (view.getMembersCount() == 0) {
-      return;
-    }
-    if (retries.planNextSend(pending, last, view, nowMs) instanceof RetryPolicy.Send send) {
+    View view = getCurrentState().getViewOfObject(pending.getObject());
+    if (view.getMembersCount() == 0
+        || (view.getShard() != pending.shard && !Views.hasQuorum(view))) {
+      tracker.requestRefresh();
+    } else if (view.getShard() != pending.shard) {
+      pending.moveToShard(view.getShard());
+      sendRequest(pending, retries.planFirstSend(pending, view, nowMs), nowMs);
+    } else if (retries.planNextSend(pending, last, view, nowMs) instanceof RetryPolicy.Send send) {
       if (pending.isTriedInPass(send.host())) {
         pending.pass++;
         tracker.requestRefresh();
@@ -364,7 +375,7 @@ public final class ClientCore {
                     pending.request.getRequest(),
                     host,
                     getCurrentState(),
-                    tracker.getLearners(pending.getObject()),
+                    tracker.getLearners(pending.shard),
                     nowMs))
             .build();
     environment.send(host, tracker.getRoster().getHost(host), message.toByteString());
@@ -384,12 +395,9 @@ public final class ClientCore {
                 && attempt.admission != Admission.ADMISSION_IF_IDLE;
         pending.shedReason = message.getRefusal().getReason();
         pushback.recordRefusal(
-            pending.shedReason,
-            pending.request.getRequest(),
-            attempt.host,
-            environment.getMonotonicTimeMs());
+            pending.shedReason, pending, attempt.host, environment.getMonotonicTimeMs());
       }
-      case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> tracker.requestRefresh();
+      case REFUSAL_REASON_NOT_MEMBER, REFUSAL_REASON_NO_QUORUM -> recordMisrouting(pending);
       case REFUSAL_REASON_INVALID, REFUSAL_REASON_NOT_AUTHENTIC, REFUSAL_REASON_FORBIDDEN ->
           attempt.rejected = true;
       default -> {}
@@ -397,11 +405,16 @@ public final class ClientCore {
     failAttempt(pending, attempt, progress, Refusals.describeReply(message));
   }
 
+  private void recordMisrouting(PendingRequest pending) {
+    pending.misrouted = true;
+    tracker.requestRefresh();
+  }
+
   private void failAttempt(
       PendingRequest pending, Attempt attempt, Progress progress, String error) {
     attempt.progress = progress;
     pending.lastError = getHostName(attempt.host) + ": " + error;
-    View view = getCurrentState().getView(pending.getObject());
+    View view = getCurrentState().getView(pending.shard);
     if (attempt.rejected && retries.isRejected(pending, view, environment.getMonotonicTimeMs())) {
       completeRequest(pending, pending.createRejection());
     }
@@ -410,8 +423,7 @@ public final class ClientCore {
 
   private void verifyReceipt(PendingRequest pending, Attempt attempt, Receipt receipt) {
     VerifiedState state = getCurrentState();
-    int object = pending.getObject();
-    if (receipt.getHeader().getView() > state.getView(object).getNumber()) {
+    if (state.precedesHeader(receipt.getHeader())) {
       // The view may be invented, so hedging continues while the receipt waits.
       attempt.deferredReceipt = receipt;
       pending.lastError = "a receipt names a view that is not certified";
@@ -445,11 +457,12 @@ public final class ClientCore {
       failAttempt(pending, attempt, Progress.FAILED, "the ordered copy had " + status);
       return;
     }
+    pending.moved |= receipt.getHeader().getShard() != pending.shard;
     retries.recordReceipt(
         pending,
         attempt,
         receipt,
-        state.getView(pending.getObject()),
+        state.getView(receipt.getHeader().getShard()),
         environment.getMonotonicTimeMs());
     auditor.addReceipt(state, pending, receipt);
     pending.observer.onReceiptVerified(getHostName(attempt.host));

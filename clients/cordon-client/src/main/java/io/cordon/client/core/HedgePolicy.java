@@ -38,7 +38,7 @@ final class HedgePolicy {
   private static final long MAX_UNPROVEN_DELAY_MS = 400;
   private static final long MAX_SILENCE_MS = 1_000;
 
-  private record Batch(int object, int host) {}
+  private record Batch(int shard, int host) {}
 
   private record HostLatency(MedianLatency median, long expiryMs) {}
 
@@ -47,7 +47,7 @@ final class HedgePolicy {
   private final Set<Batch> chargedBatches = new HashSet<>();
   private final MedianLatency latency = new MedianLatency(INITIAL_MEDIAN_MS, MIN_MEDIAN_STEP);
   private final Map<Integer, HostLatency> latenciesByHost = new HashMap<>();
-  private final Map<Integer, GroupDelay> delaysByObject = new HashMap<>();
+  private final Map<Integer, GroupDelay> delaysByShard = new HashMap<>();
   private double budget = MIN_BUDGET_CAPACITY;
   private double recentGain;
   private long lastRefillMs;
@@ -79,12 +79,12 @@ final class HedgePolicy {
    * raise the delay above that of a correct member.
    */
   long getHedgeDelayMs(View view, long nowMs) {
-    GroupDelay delay = delaysByObject.get(view.getShard());
+    GroupDelay delay = delaysByShard.get(view.getShard());
     if (delay == null || nowMs >= delay.expiryMs()) {
       delay =
           new GroupDelay(
               computeDelayMs(computeQuorumLatencyMs(view, nowMs)), nowMs + GROUP_DELAY_LIFETIME_MS);
-      delaysByObject.put(view.getShard(), delay);
+      delaysByShard.put(view.getShard(), delay);
     }
     return Math.max(delay.delayMs(), getUsualDelayMs());
   }
@@ -139,9 +139,9 @@ final class HedgePolicy {
    * proposer make one batch, and are charged once. They may overdraw the budget, so that hedges
    * cannot starve them.
    */
-  boolean tryAcquireRetry(int object, int host, long nowMs) {
+  boolean tryAcquireRetry(int shard, int host, long nowMs) {
     refillBudget(nowMs);
-    Batch batch = new Batch(object, host);
+    Batch batch = new Batch(shard, host);
     if (!chargedBatches.contains(batch) && budget >= 1 - MAX_OVERDRAFT) {
       budget--;
       chargedBatches.add(batch);

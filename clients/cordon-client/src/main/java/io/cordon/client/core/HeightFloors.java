@@ -2,6 +2,7 @@ package io.cordon.client.core;
 
 import io.cordon.client.VerifiedState;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ShardMap;
 import java.util.Arrays;
 import java.util.TreeMap;
 
@@ -16,29 +17,43 @@ final class HeightFloors {
   /** Bounds the heads that frequent state queries transfer. */
   private static final long MIN_SAMPLE_INTERVAL_MS = 1_000;
 
-  /** Each object's head height, by the monotonic time at which it was known. */
-  private final TreeMap<Long, long[]> heightsByTime = new TreeMap<>();
+  private record Heads(ShardMap shardMap, long[] heightsByShard) {}
+
+  /** By the monotonic time at which they were known. */
+  private final TreeMap<Long, Heads> headsByTime = new TreeMap<>();
 
   boolean needsHeads(long nowMs) {
-    return heightsByTime.higherKey(nowMs - MIN_SAMPLE_INTERVAL_MS) == null;
+    return headsByTime.higherKey(nowMs - MIN_SAMPLE_INTERVAL_MS) == null;
   }
 
   void addHeads(VerifiedState detailedState, long nowMs) {
-    long[] heights =
-        heightsByTime.isEmpty()
-            ? new long[detailedState.getObjectCount()]
-            : heightsByTime.lastEntry().getValue().clone();
-    Arrays.setAll(
-        heights, object -> Math.max(heights[object], detailedState.getHead(object).getHeight()));
-    heightsByTime.put(nowMs, heights);
-    if (heightsByTime.floorKey(nowMs - MAX_RECEIPT_DELAY_MS) instanceof Long oldestNeededMs) {
-      heightsByTime.headMap(oldestNeededMs).clear();
+    ShardMap shardMap = detailedState.getShardMap();
+    long[] heights = new long[shardMap.getShardCount()];
+    if (!headsByTime.isEmpty()) {
+      // The state can be older than the last one, and so have fewer shards.
+      Heads last = headsByTime.lastEntry().getValue();
+      shardMap = last.heightsByShard().length > heights.length ? last.shardMap() : shardMap;
+      heights = Arrays.copyOf(last.heightsByShard(), shardMap.getShardCount());
+    }
+    for (int shard = 0; shard < detailedState.getShardCount(); shard++) {
+      heights[shard] = Math.max(heights[shard], detailedState.getHead(shard).getHeight());
+    }
+    headsByTime.put(nowMs, new Heads(shardMap, heights));
+    if (headsByTime.floorKey(nowMs - MAX_RECEIPT_DELAY_MS) instanceof Long oldestNeededMs) {
+      headsByTime.headMap(oldestNeededMs).clear();
     }
   }
 
-  /** Returns the height that the receipt of a request first sent at {@code sendMs} must exceed. */
-  long getFloorHeight(int object, long sendMs, long nowMs) {
-    var entry = heightsByTime.floorEntry(Math.max(sendMs, nowMs - MAX_RECEIPT_DELAY_MS));
-    return entry == null ? 0 : entry.getValue()[object];
+  /**
+   * Returns the height that the receipt of a request first sent at {@code sendMs} must exceed. A
+   * shard that was split off later continues above the shard that had {@code object}.
+   */
+  long getFloorHeight(int shard, int object, long sendMs, long nowMs) {
+    var entry = headsByTime.floorEntry(Math.max(sendMs, nowMs - MAX_RECEIPT_DELAY_MS));
+    if (entry == null) {
+      return 0;
+    }
+    long[] heights = entry.getValue().heightsByShard();
+    return heights[shard < heights.length ? shard : entry.getValue().shardMap().getShardOf(object)];
   }
 }

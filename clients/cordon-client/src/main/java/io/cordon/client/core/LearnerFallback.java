@@ -20,7 +20,7 @@ record LearnerFallback(
   private static final long FALLBACK_DELAY_MS = 1_000;
 
   /**
-   * Returns the next member or, in turn with them once the object seems to ignore this client, a
+   * Returns the next member or, in turn with them once the shard seems to ignore this client, a
    * random learner. A learner that is returning receipts comes before both, except one member that
    * returns receipts too.
    */

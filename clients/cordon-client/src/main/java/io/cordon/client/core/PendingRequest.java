@@ -64,7 +64,16 @@ final class PendingRequest {
   long firstSendHistoryLength;
   int pass;
 
-  /** Selects one of the object's proposers. */
+  /** The shard that had the object when the request was last sent. */
+  int shard;
+
+  /** A split has moved the object since the request was first sent. */
+  boolean moved;
+
+  /** A host has answered that its view of the object differs from this client's. */
+  boolean misrouted;
+
+  /** Selects one of the shard's proposers. */
   int turn;
 
   /** The usual proposer is slow, and the request is being offered to idle members first. */
@@ -138,6 +147,18 @@ final class PendingRequest {
   boolean isTriedInPass(int host) {
     Attempt attempt = findAttempt(host);
     return attempt != null && attempt.pass == pass;
+  }
+
+  /** Starts a pass over the members of {@code newShard}. Earlier sends can still get a receipt. */
+  void moveToShard(int newShard) {
+    shard = newShard;
+    moved = true;
+    pass++;
+    refusedQueueing = false;
+    for (Attempt attempt : attempts) {
+      attempt.progress = Progress.FAILED;
+      attempt.rejected = false;
+    }
   }
 
   void recordSend(int host, Admission admission, long nowMs, long disconnectCount) {

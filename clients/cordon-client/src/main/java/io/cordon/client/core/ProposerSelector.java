@@ -5,7 +5,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.View;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,17 +14,17 @@ import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 
 /**
- * Chooses the member that receives a request. Members are ranked by a hash of the object and their
+ * Chooses the member that receives a request. Members are ranked by a hash of the shard and their
  * domain, so all clients agree, and a view change leaves the order of the others as it was.
  *
- * <p>Every client sees an object's {@link RequestRate} in its receipts, and spreads the requests of
- * a hot object over more of the leading members.
+ * <p>Every client sees a shard's {@link RequestRate} in its receipts, and spreads the requests of a
+ * hot shard over more of the leading members.
  */
 final class ProposerSelector {
   /** At this rate, client traffic takes a tenth of a small host's core. */
   static final int REQUESTS_PER_SECOND_PER_PROPOSER = 250;
 
-  /** An object spreads only until each part is a third of a member's average load. */
+  /** A shard spreads only until each part is a third of a member's average load. */
   private static final int PARTS_PER_HOST = 3;
 
   private static final long RECEIPT_HALF_LIFE_MS = 1_000;
@@ -46,17 +46,15 @@ final class ProposerSelector {
   }
 
   private final HostHealth health;
-  private final Entry[] entries;
+  private final List<Entry> entries = new ArrayList<>();
   private final Map<Integer, Integer> receiptCountsByHost = new HashMap<>();
   private long nextDecayMs = Long.MIN_VALUE;
 
-  ProposerSelector(int objectCount, HostHealth health) {
+  ProposerSelector(HostHealth health) {
     this.health = health;
-    entries = new Entry[objectCount];
-    Arrays.setAll(entries, _ -> new Entry());
   }
 
-  /** Returns the index, among the object's proposers, of the one for a new request. */
+  /** Returns the index, among the shard's proposers, of the one for a new request. */
   int takeTurn(View view) {
     Entry entry = getEntry(view);
     return Math.floorMod(entry.requestCount++, entry.proposerCount);
@@ -119,30 +117,30 @@ final class ProposerSelector {
   }
 
   /**
-   * Allows one hedge without budget in each {@code intervalMs} to an object that has had no receipt
-   * since {@code sendMs}. Blocked objects spend the budget, and others must still find a proposer.
+   * Allows one hedge without budget in each {@code intervalMs} to a shard that has had no receipt
+   * since {@code sendMs}. Blocked shards spend the budget, and others must still find a proposer.
    */
-  boolean tryAcquireFreeHedge(int object, long sendMs, long intervalMs, long nowMs) {
-    Entry entry = entries[object];
+  boolean tryAcquireFreeHedge(int shard, long sendMs, long intervalMs, long nowMs) {
+    Entry entry = getEntry(shard);
     // One request must get successive hedges, or each would only reach the second member.
     long delayMs = nowMs - sendMs < 2 * intervalMs ? 0 : intervalMs;
-    if (hasReceiptSince(object, sendMs) || nowMs < entry.nextFreeHedgeMs + delayMs) {
+    if (hasReceiptSince(shard, sendMs) || nowMs < entry.nextFreeHedgeMs + delayMs) {
       return false;
     }
     entry.nextFreeHedgeMs = nowMs + intervalMs;
     return true;
   }
 
-  boolean hasReceiptSince(int object, long timeMs) {
-    return entries[object].lastReceiptMs >= timeMs;
+  boolean hasReceiptSince(int shard, long timeMs) {
+    return getEntry(shard).lastReceiptMs >= timeMs;
   }
 
   /**
-   * Returns a host outside the view that has recently returned a receipt for {@code object}, or -1.
+   * Returns a host outside the view that has recently returned a receipt for {@code shard}, or -1.
    */
-  int getAnsweringLearner(int object, long nowMs) {
-    return nowMs - entries[object].learnerReceiptMs <= LEARNER_MEMORY_MS
-        ? entries[object].answeringLearner
+  int getAnsweringLearner(int shard, long nowMs) {
+    return nowMs - getEntry(shard).learnerReceiptMs <= LEARNER_MEMORY_MS
+        ? getEntry(shard).answeringLearner
         : -1;
   }
 
@@ -151,11 +149,11 @@ final class ProposerSelector {
     if (nowMs >= nextDecayMs) {
       nextDecayMs = nowMs + RECEIPT_HALF_LIFE_MS;
       receiptCountsByHost.replaceAll((_, count) -> count / 2);
-      Arrays.stream(entries).forEach(entry -> entry.receiptCount /= 2);
+      entries.forEach(entry -> entry.receiptCount /= 2);
     }
     receiptCountsByHost.merge(host, 1, Integer::sum);
     ResultHeader header = receipt.getHeader();
-    Entry entry = entries[header.getShard()];
+    Entry entry = getEntry(header.getShard());
     entry.receiptCount++;
     entry.lastReceiptMs = nowMs;
     if (entry.rate.recordReceipt(header.getHeight(), nowMs, receipt.getPath().getLeafCount())) {
@@ -174,10 +172,10 @@ final class ProposerSelector {
   }
 
   /**
-   * Returns by how much the object's latest request with a receipt is younger than {@code sendMs}.
+   * Returns by how much the shard's latest request with a receipt is younger than {@code sendMs}.
    */
-  long getOvertakenMs(int object, long sendMs) {
-    return entries[object].latestAnsweredSendMs - sendMs;
+  long getOvertakenMs(int shard, long sendMs) {
+    return getEntry(shard).latestAnsweredSendMs - sendMs;
   }
 
   /** Further proposers would not balance the members' load, and only make batches smaller. */
@@ -206,8 +204,15 @@ final class ProposerSelector {
         : delivering;
   }
 
+  private Entry getEntry(int shard) {
+    while (entries.size() <= shard) {
+      entries.add(new Entry());
+    }
+    return entries.get(shard);
+  }
+
   private Entry getEntry(View view) {
-    Entry entry = entries[view.getShard()];
+    Entry entry = getEntry(view.getShard());
     if (entry.viewNumber != view.getNumber()) {
       entry.viewNumber = view.getNumber();
       entry.rankedHosts =

@@ -6,14 +6,13 @@ import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RefusalReason;
-import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 
 /**
- * Which hosts have recently refused each object's requests as overloaded or unavailable, and each
+ * Which hosts have recently refused each shard's requests as overloaded or unavailable, and each
  * client's as rate-limited. One host may be hostile, so only q members together stop a failover.
  */
 final class Pushback {
@@ -26,14 +25,14 @@ final class Pushback {
   /** Hosts refuse this many requests cheaply, and may have room for them again. */
   private static final int SPARE_CREDITS_PER_SECOND = 100;
 
-  /** {@code index} is that of the client for a rate limit, and otherwise of the object. */
+  /** {@code index} is that of the client for a rate limit, and otherwise of the shard. */
   private record Key(RefusalReason reason, int index) {
-    Key(RefusalReason reason, Request request) {
+    Key(RefusalReason reason, PendingRequest pending) {
       this(
           reason,
           reason == RefusalReason.REFUSAL_REASON_RATE_LIMITED
-              ? request.getClient()
-              : request.getObject());
+              ? pending.request.getRequest().getClient()
+              : pending.shard);
     }
   }
 
@@ -43,7 +42,7 @@ final class Pushback {
 
   private final LruCache<Key, Map<Integer, Long>> refusalTimesMs = new LruCache<>(MAX_KEYS);
 
-  private final Map<Integer, Windows> windowsByObject = new HashMap<>();
+  private final Map<Integer, Windows> windowsByShard = new HashMap<>();
   private final Map<Integer, Backlog> backlogsByHost = new HashMap<>();
   private final TokenBucket spareCredits;
   private long lastBacklogEndMs = Long.MIN_VALUE;
@@ -55,22 +54,20 @@ final class Pushback {
   /**
    * Records a new request. As at the proposers, dominant clients do not share the others' limit.
    */
-  SendWindow selectWindow(Request request) {
+  SendWindow selectWindow(int shard, int client) {
     Windows windows =
-        windowsByObject.computeIfAbsent(
-            request.getObject(),
+        windowsByShard.computeIfAbsent(
+            shard,
             _ ->
                 new Windows(
                     new RecentSources(),
                     new SendWindow(spareCredits),
                     new SendWindow(spareCredits)));
-    return windows.clients().recordRequest(request.getClient())
-        ? windows.dominant()
-        : windows.ordinary();
+    return windows.clients().recordRequest(client) ? windows.dominant() : windows.ordinary();
   }
 
-  void recordRefusal(RefusalReason reason, Request request, int host, long nowMs) {
-    Key key = new Key(reason, request);
+  void recordRefusal(RefusalReason reason, PendingRequest pending, int host, long nowMs) {
+    Key key = new Key(reason, pending);
     Map<Integer, Long> timesByHost = refusalTimesMs.get(key);
     if (timesByHost == null) {
       timesByHost = new HashMap<>();
@@ -79,7 +76,7 @@ final class Pushback {
     timesByHost.put(host, nowMs);
   }
 
-  /** A backlog of unread calls delays every object's requests, and also the next refusal. */
+  /** A backlog of unread calls delays every shard's requests, and also the next refusal. */
   void recordBacklog(int host, long backlogMs, long nowMs) {
     long endMs = nowMs + MEMORY_MS + Math.min(backlogMs, MAX_BACKLOG_MS);
     backlogsByHost.put(host, new Backlog(nowMs, endMs));
@@ -102,28 +99,28 @@ final class Pushback {
         && nowMs < backlog.endTimeMs;
   }
 
-  boolean isShedding(int object, long nowMs) {
-    return windowsByObject.get(object) instanceof Windows windows
+  boolean isShedding(int shard, long nowMs) {
+    return windowsByShard.get(shard) instanceof Windows windows
         && (windows.ordinary().isShedding(nowMs) || windows.dominant().isShedding(nowMs));
   }
 
-  boolean isRefusing(RefusalReason reason, Request request, int host, long nowMs) {
+  boolean isRefusing(RefusalReason reason, PendingRequest pending, int host, long nowMs) {
     if (reason == RefusalReason.REFUSAL_REASON_OVERLOADED && hasBacklog(host, nowMs)) {
       return true;
     }
-    Map<Integer, Long> timesByHost = refusalTimesMs.get(new Key(reason, request));
+    Map<Integer, Long> timesByHost = refusalTimesMs.get(new Key(reason, pending));
     return timesByHost != null
         && timesByHost.get(host) instanceof Long timeMs
-        && nowMs - timeMs <= getMemoryMs(reason, request.getObject(), nowMs);
+        && nowMs - timeMs <= getMemoryMs(reason, pending.shard, nowMs);
   }
 
   /**
    * Returns a host whose last refusal for overload is old, and counts it as refusing again. Only
    * one request then tests it, however long its reply takes.
    */
-  OptionalInt tryAcquireProbe(Request request, View view, long nowMs) {
+  OptionalInt tryAcquireProbe(PendingRequest pending, View view, long nowMs) {
     Map<Integer, Long> timesByHost =
-        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, request));
+        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, pending));
     for (Member member : view.getMembersList()) {
       if (timesByHost != null
           && nowMs - timesByHost.getOrDefault(member.getHost(), nowMs) > MEMORY_MS) {
@@ -134,25 +131,25 @@ final class Pushback {
     return OptionalInt.empty();
   }
 
-  void recordIdleHost(Request request, int host) {
+  void recordIdleHost(PendingRequest pending, int host) {
     Map<Integer, Long> timesByHost =
-        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, request));
+        refusalTimesMs.get(new Key(RefusalReason.REFUSAL_REASON_OVERLOADED, pending));
     if (timesByHost != null) {
       timesByHost.remove(host);
     }
   }
 
-  private long getMemoryMs(RefusalReason reason, int object, long nowMs) {
+  private long getMemoryMs(RefusalReason reason, int shard, long nowMs) {
     if (reason == RefusalReason.REFUSAL_REASON_UNAVAILABLE) {
       return UNAVAILABLE_MEMORY_MS;
     }
-    return isShedding(object, nowMs) ? SHEDDING_MEMORY_MS : MEMORY_MS;
+    return isShedding(shard, nowMs) ? SHEDDING_MEMORY_MS : MEMORY_MS;
   }
 
-  boolean isQuorumRefusing(RefusalReason reason, Request request, View view, long nowMs) {
-    return (nowMs < lastBacklogEndMs || refusalTimesMs.get(new Key(reason, request)) != null)
+  boolean isQuorumRefusing(RefusalReason reason, PendingRequest pending, View view, long nowMs) {
+    return (nowMs < lastBacklogEndMs || refusalTimesMs.get(new Key(reason, pending)) != null)
         && view.getMembersList().stream()
-                .filter(member -> isRefusing(reason, request, member.getHost(), nowMs))
+                .filter(member -> isRefusing(reason, pending, member.getHost(), nowMs))
                 .count()
             >= Views.getQuorum(view);
   }

@@ -178,7 +178,7 @@ public final class ReceiptAuditor {
             new RevokedReceipt(
                 request.getClient(),
                 request.getRequestId(),
-                header.getShard(),
+                request.getObject(),
                 header.getHeight()));
   }
 
@@ -277,7 +277,7 @@ public final class ReceiptAuditor {
     Audit audit = new Audit(receipt, requestedAtMs, environment.getMonotonicTimeMs());
     audit.epoch = state.getRoster().getEpoch();
     receipt.getSignaturesList().forEach(signature -> audit.knownHosts.set(signature.getHost()));
-    List<View> views = state.getObjectViews(receipt.getHeader().getShard()).getViewsList();
+    List<View> views = state.getShardViews(receipt.getHeader().getShard()).getViewsList();
     for (View view : views) {
       if (view.getNumber() == receipt.getHeader().getView()
           || view.getNumber() == views.getLast().getNumber()) {
@@ -340,7 +340,7 @@ public final class ReceiptAuditor {
                 .build();
         if (latestState.get() instanceof VerifiedState state) {
           audit.addUnknownHosts(
-              state.getObjectViews(header.getShard()).getViewsList().getLast(),
+              state.getShardViews(header.getShard()).getViewsList().getLast(),
               audit.successorHosts);
         }
         audit.queriedHosts =

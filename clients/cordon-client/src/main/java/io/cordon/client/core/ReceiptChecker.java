@@ -41,7 +41,10 @@ final class ReceiptChecker {
     forwarder = new ReceiptForwarder(environment);
   }
 
-  /** Verifies off the event loop, and then runs one of the callbacks on it. */
+  /**
+   * Verifies off the event loop, and then runs one of the callbacks on it. {@code state} must have
+   * the shard of the receipt's header.
+   */
   void checkReceipt(
       PendingRequest pending,
       int proposer,
@@ -49,18 +52,21 @@ final class ReceiptChecker {
       VerifiedState state,
       Consumer<Receipt> onAccepted,
       Consumer<String> onRejected) {
-    int object = pending.getObject();
+    int shard = receipt.getHeader().getShard();
     Request request = pending.request.getRequest();
     long sendTimeMs = pending.firstSendLogTimeMs;
     long floorHeight =
         tracker.floors.getFloorHeight(
-            object, pending.attempts.getFirst().firstSendMs, environment.getMonotonicTimeMs());
+            shard,
+            request.getObject(),
+            pending.attempts.getFirst().firstSendMs,
+            environment.getMonotonicTimeMs());
     environment.compute(
-        object + Long.hashCode(receipt.getHeader().getHeight()),
+        shard + Long.hashCode(receipt.getHeader().getHeight()),
         () -> {
           try {
             checkAuditable(receipt.getHeader(), floorHeight);
-            var views = new ReceiptVerifier.CertifiedViews(state, object);
+            var views = new ReceiptVerifier.CertifiedViews(state, shard);
             Receipt verified = verifier.verifyReceipt(request, sendTimeMs, receipt, views);
             if (receipt.getResult().getStatus() == ResultStatus.RESULT_STATUS_EXECUTED
                 && receipt.getResult().getLogTimeMs() > verifier.getMaxResultTimeMs(request)) {
@@ -95,10 +101,10 @@ final class ReceiptChecker {
                 state,
                 pending,
                 verification.receipt(),
-                tracker.getLearners(object).getCompleteHostsList());
+                tracker.getLearners(shard).getCompleteHostsList());
             onRejected.accept(verification.error());
           } else {
-            forwarder.reportRejectedReceipt(state, object, proposer, receipt);
+            forwarder.reportRejectedReceipt(state, shard, proposer, receipt);
             onRejected.accept(verification.error());
           }
         });

@@ -31,18 +31,18 @@ final class ReceiptForwarder {
   }
 
   /** A receipt without a quorum can still hold one valid signature of a wrong header. */
-  void reportRejectedReceipt(VerifiedState state, int object, int proposer, Receipt receipt) {
+  void reportRejectedReceipt(VerifiedState state, int shard, int proposer, Receipt receipt) {
     if (receipt.getSignaturesCount() > 0
         && receipt.getSerializedSize() <= MAX_FORWARDED_BYTES
         && rejectedBudget.tryAcquire(1, environment.getMonotonicTimeMs())) {
-      forwardHeaders(state, object, proposer, receipt);
+      forwardHeaders(state, shard, proposer, receipt);
     }
   }
 
   /** Sends to a random member, if possible one that did not sign. */
-  private void forwardHeaders(VerifiedState state, int object, int proposer, Receipt receipt) {
+  private void forwardHeaders(VerifiedState state, int shard, int proposer, Receipt receipt) {
     List<Integer> others =
-        state.getView(object).getMembersList().stream()
+        state.getView(shard).getMembersList().stream()
             .map(Member::getHost)
             .filter(host -> host != proposer)
             .toList();

@@ -1,7 +1,7 @@
 package io.cordon.client.core;
 
 /**
- * Estimates the requests a second that all clients send to one object, from this client's receipts:
+ * Estimates the requests a second that all clients send to one shard, from this client's receipts:
  * the rate of heights times the mean size of a batch.
  */
 final class RequestRate {

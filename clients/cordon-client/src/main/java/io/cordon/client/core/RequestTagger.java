@@ -55,7 +55,7 @@ final class RequestTagger {
     ByteString digest = MessageDigests.hashRequest(request);
     List<Integer> voterHosts = new ArrayList<>();
     state
-        .getView(request.getObject())
+        .getViewOfObject(request.getObject())
         .getMembersList()
         .forEach(member -> voterHosts.add(member.getHost()));
     voterHosts.addAll(learners.getCompleteHostsList());

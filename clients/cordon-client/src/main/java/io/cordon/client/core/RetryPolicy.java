@@ -9,7 +9,6 @@ import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.RefusalReason;
-import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
@@ -69,9 +68,8 @@ final class RetryPolicy {
     if (idleHost.isPresent()) {
       return new Send(idleHost.getAsInt(), Admission.ADMISSION_IF_IDLE);
     }
-    Request request = pending.request.getRequest();
     IntPredicate isRefusing =
-        host -> pushback.isRefusing(REFUSAL_REASON_OVERLOADED, request, host, nowMs);
+        host -> pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs);
     // The other members may have refused only repeats, so a minority's claims prove no overload.
     long backlogCount =
         view.getMembersList().stream()
@@ -89,7 +87,7 @@ final class RetryPolicy {
   }
 
   private Send planUsualSend(PendingRequest pending, View view, long nowMs) {
-    if (pushback.isShedding(pending.getObject(), nowMs)
+    if (pushback.isShedding(pending.shard, nowMs)
         || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
       return planQueueing(pending, view, nowMs);
     }
@@ -104,8 +102,7 @@ final class RetryPolicy {
         && !health.isSuspected(host)) {
       // A slow proposer is left only for an idle one. Another would be as slow, and add batches.
       pending.leavesSlowHost = true;
-      return pushback.isRefusing(
-              REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), host, nowMs)
+      return pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs)
           ? planMove(pending, view, nowMs)
           : new Send(host, Admission.ADMISSION_IF_IDLE);
     }
@@ -150,11 +147,10 @@ final class RetryPolicy {
             : last;
     long delayMs = hedging.getHedgeDelayMs(view, nowMs);
     // Otherwise each silent member with an earlier receipt would cost a whole delay.
-    boolean objectSilent =
-        pending.attempts.size() > 1
-            && !proposers.hasReceiptSince(pending.getObject(), nowMs - delayMs);
+    boolean shardSilent =
+        pending.attempts.size() > 1 && !proposers.hasReceiptSince(pending.shard, nowMs - delayMs);
     boolean answering =
-        (!objectSilent && health.hasRecentReceipt(current.host, nowMs))
+        (!shardSilent && health.hasRecentReceipt(current.host, nowMs))
             || health.isAnswering(current.host, current.lastSendMs - delayMs);
     boolean overdue =
         nowMs - last.lastSendMs >= (answering ? delayMs : hedging.getUnprovenHedgeDelayMs());
@@ -180,7 +176,7 @@ final class RetryPolicy {
     if (isRefusedByQuorum(pending, view, nowMs)) {
       OptionalInt host = selectIdleLearner(pending, view, nowMs);
       if (host.isEmpty()) {
-        host = pushback.tryAcquireProbe(pending.request.getRequest(), view, nowMs);
+        host = pushback.tryAcquireProbe(pending, view, nowMs);
       }
       return host.isPresent() ? new Send(host.getAsInt(), Admission.ADMISSION_IF_IDLE) : null;
     }
@@ -192,13 +188,17 @@ final class RetryPolicy {
   /** Updates what the policy knows of the hosts, after {@code attempt} has ended the request. */
   void recordReceipt(
       PendingRequest pending, Attempt attempt, Receipt receipt, View view, long nowMs) {
+    if (pending.moved) {
+      recordReceiptAfterMove(pending, attempt, receipt, nowMs);
+      return;
+    }
     long latencyMs = nowMs - attempt.firstSendMs;
     boolean slow = latencyMs > hedging.getHedgeDelayMs(view, nowMs);
     // Every proposer of a saturated group is slow, and a change would only start another queue.
     boolean saturated = isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
     health.recordSuccess(attempt.host, attempt.firstSendMs, nowMs, !saturated && slow);
     if (attempt.admission == Admission.ADMISSION_IF_IDLE && !slow) {
-      pushback.recordIdleHost(pending.request.getRequest(), attempt.host);
+      pushback.recordIdleHost(pending, attempt.host);
     }
     pushback.recordReceipt(attempt.host, attempt.firstSendMs);
     hedging.recordLatency(attempt.host, latencyMs, nowMs);
@@ -210,6 +210,16 @@ final class RetryPolicy {
     }
     pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, attempt.firstSendMs));
     proposers.recordReceipt(receipt, attempt.host, saturated, attempt.firstSendMs, nowMs);
+  }
+
+  /** A split explains the request's latency and its refusals, so they count against no host. */
+  private void recordReceiptAfterMove(
+      PendingRequest pending, Attempt attempt, Receipt receipt, long nowMs) {
+    long firstSendMs = pending.attempts.getFirst().firstSendMs;
+    pending.attempts.forEach(other -> health.recordUnusedHedge(other.host, firstSendMs));
+    health.recordSuccess(attempt.host, attempt.lastSendMs, nowMs, /* slow= */ false);
+    proposers.recordReceipt(
+        receipt, attempt.host, /* saturated= */ false, attempt.lastSendMs, nowMs);
   }
 
   /** Returns whether q hosts have rejected the request, and no learner need confirm that. */
@@ -228,8 +238,8 @@ final class RetryPolicy {
 
   private boolean tryAcquirePass(PendingRequest pending, Attempt last, View view, long nowMs) {
     boolean recovered =
-        pending.shedReason == REFUSAL_REASON_UNAVAILABLE
-            && proposers.hasReceiptSince(pending.getObject(), last.lastSendMs)
+        (pending.shedReason == REFUSAL_REASON_UNAVAILABLE || pending.misrouted)
+            && proposers.hasReceiptSince(pending.shard, last.lastSendMs)
             && !isQuorumRefusing(REFUSAL_REASON_UNAVAILABLE, pending, view, nowMs);
     return recovered || nowMs - last.lastSendMs >= RETRY_DELAY_MS || hedging.tryAcquireHedge(nowMs);
   }
@@ -254,17 +264,16 @@ final class RetryPolicy {
     boolean silent =
         !pending.isTriedInPass(host)
             && (proposer.isPresent() || isSilent(waiting.host, host, nowMs))
-            && !pushback.isShedding(pending.getObject(), nowMs);
+            && !pushback.isShedding(pending.shard, nowMs);
     if (silent && health.getSilenceMs(waiting.host) >= RETRY_DELAY_MS) {
       return new Send(host);
     }
     if (proposers.tryAcquireFreeHedge(
-        pending.getObject(), waiting.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs)) {
+        pending.shard, waiting.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs)) {
       return new Send(host);
     }
     if (isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
-        || pushback.isRefusing(
-            REFUSAL_REASON_OVERLOADED, pending.request.getRequest(), host, nowMs)) {
+        || pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs)) {
       OptionalInt idleHost = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
       if (idleHost.isEmpty() && pending.refusedQueueing) {
         idleHost = selectIdleLearner(pending, view, nowMs);
@@ -276,7 +285,7 @@ final class RetryPolicy {
     }
     return silent
             || (isLost(pending, waiting, nowMs)
-                && hedging.tryAcquireRetry(pending.getObject(), host, nowMs))
+                && hedging.tryAcquireRetry(pending.shard, host, nowMs))
             || hedging.tryAcquireHedge(nowMs)
         ? new Send(host, Admission.ADMISSION_IF_IDLE)
         : null;
@@ -284,7 +293,7 @@ final class RetryPolicy {
 
   /**
    * A request that probes a suspected host must not depend on a budget that slow groups use up. Its
-   * hedge adds no batch, because the object's other requests go to that member too.
+   * hedge adds no batch, because the shard's other requests go to that member too.
    */
   private OptionalInt findProposerAfterProbe(PendingRequest pending, View view, long nowMs) {
     return pending.probesSuspectedHost && pending.attempts.size() == 1
@@ -293,12 +302,12 @@ final class RetryPolicy {
         : OptionalInt.empty();
   }
 
-  /** Returns whether the object has answered requests that were sent after every attempt. */
+  /** Returns whether the shard has answered requests that were sent after every attempt. */
   private boolean isLost(PendingRequest pending, Attempt waiting, long nowMs) {
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     return nowMs - firstSendMs >= RETRY_DELAY_MS
-        && proposers.getOvertakenMs(pending.getObject(), firstSendMs) >= hedging.getMaxSilenceMs()
-        && proposers.getOvertakenMs(pending.getObject(), waiting.lastSendMs) > 0;
+        && proposers.getOvertakenMs(pending.shard, firstSendMs) >= hedging.getMaxSilenceMs()
+        && proposers.getOvertakenMs(pending.shard, waiting.lastSendMs) > 0;
   }
 
   /** All hosts of a blocked group are silent, and each would get a copy of every request. */
@@ -320,13 +329,12 @@ final class RetryPolicy {
   /** If q members refuse, a suspected one that does not is more probably down than idle. */
   private OptionalInt selectIdleHost(
       RefusalReason reason, PendingRequest pending, View view, long nowMs) {
-    Request request = pending.request.getRequest();
     boolean quorumRefusing = isQuorumRefusing(reason, pending, view, nowMs);
     return proposers.selectNextHost(
         view,
         host ->
             pending.isTriedInPass(host)
-                || pushback.isRefusing(reason, request, host, nowMs)
+                || pushback.isRefusing(reason, pending, host, nowMs)
                 || (quorumRefusing && health.isSuspected(host)),
         nowMs);
   }
@@ -335,12 +343,12 @@ final class RetryPolicy {
     return fallback.selectConfirmingLearner(
         pending,
         view,
-        host -> pushback.isRefusing(pending.shedReason, pending.request.getRequest(), host, nowMs),
+        host -> pushback.isRefusing(pending.shedReason, pending, host, nowMs),
         nowMs);
   }
 
   private boolean isQuorumRefusing(
       RefusalReason reason, PendingRequest pending, View view, long nowMs) {
-    return pushback.isQuorumRefusing(reason, pending.request.getRequest(), view, nowMs);
+    return pushback.isQuorumRefusing(reason, pending, view, nowMs);
   }
 }

@@ -3,9 +3,9 @@ package io.cordon.client.core;
 import io.cordon.protocol.TokenBucket;
 
 /**
- * This client's credits for the requests of one priority to one object. While the object sheds
- * them, only receipts earn credits. The other requests end in the client, so that the hosts spend
- * little time on refusals, however high the load is.
+ * This client's credits for the requests of one priority to one shard. While the shard sheds them,
+ * only receipts earn credits. The other requests end in the client, so that the hosts spend little
+ * time on refusals, however high the load is.
  */
 final class SendWindow {
   private static final long SHEDDING_MS = 2_000;

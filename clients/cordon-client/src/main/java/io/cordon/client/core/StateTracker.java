@@ -6,6 +6,7 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
@@ -41,6 +42,7 @@ final class StateTracker {
   final HeightFloors floors = new HeightFloors();
 
   private final ClusterIdentity cluster;
+  private final ShardMap initialShards;
   private final ClientEnvironment environment;
   private final HostHealth health;
   private final Runnable stateListener;
@@ -68,6 +70,7 @@ final class StateTracker {
       HostHealth health,
       Runnable stateListener) {
     this.cluster = cluster;
+    initialShards = ShardMap.ofInitialShards(cluster.getInitialShards());
     this.environment = environment;
     this.health = health;
     this.stateListener = stateListener;
@@ -75,6 +78,11 @@ final class StateTracker {
 
   @Nullable VerifiedState getState() {
     return state;
+  }
+
+  /** Returns the shards of the newest state or, before the first, of the genesis file. */
+  ShardMap getShardMap() {
+    return state == null ? initialShards : state.getShardMap();
   }
 
   Roster getRoster() {
@@ -107,12 +115,12 @@ final class StateTracker {
   }
 
   /**
-   * Returns the hosts of the object's learners in the last detailed state. They can be out of date.
+   * Returns the hosts of the shard's learners in the last detailed state. They can be out of date.
    */
-  ShardLearners getLearners(int object) {
+  ShardLearners getLearners(int shard) {
     return detailedState == null
         ? ShardLearners.getDefaultInstance()
-        : Views.getLearners(detailedState.getGlobalState(), object);
+        : Views.getLearners(detailedState.getGlobalState(), shard);
   }
 
   boolean hasExclusionAlarm() {
@@ -128,9 +136,9 @@ final class StateTracker {
     if (state == null || staleReason != null) {
       return staleReason;
     }
-    for (int object = 0; object < state.getObjectCount(); object++) {
-      if (!Views.hasQuorum(state.getView(object))) {
-        return "object " + object + " has fewer members than its quorum";
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      if (!Views.hasQuorum(state.getView(shard))) {
+        return "shard " + shard + " has fewer members than its quorum";
       }
     }
     return null;
@@ -289,6 +297,7 @@ final class StateTracker {
     boolean detailed =
         state == null
             || !state.isRecent(cluster.getParameters(), getLogTimeMs())
+            || (detailedState != null && detailedState.getShardCount() < state.getShardCount())
             || floors.needsHeads(lastQueryMs);
     VerifiedState known = findKnownState();
     awaitedQuery = new Query(host, lastQueryMs, known, detailed);

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposerSelectorTest {
   private final View view = new ScriptedHosts(2, 1).authority.getView(0);
-  private final ProposerSelector selector = new ProposerSelector(1, new HostHealth());
+  private final ProposerSelector selector = new ProposerSelector(new HostHealth());
   private long height;
   private long timeMs;
   private boolean saturated;

@@ -88,7 +88,16 @@ final class ScriptedHosts implements ClientEnvironment {
   private long requestCount;
 
   ScriptedHosts(int objectCount, long seed) {
-    cluster = TestCluster.newBuilder().setDomains(13, 1).setObjects(objectCount, 7).build();
+    this(objectCount, /* shardCount= */ objectCount, seed);
+  }
+
+  ScriptedHosts(int objectCount, int shardCount, long seed) {
+    cluster =
+        TestCluster.newBuilder()
+            .setDomains(13, 1)
+            .setObjects(objectCount, 7)
+            .setShardCount(shardCount)
+            .build();
     authority = new ScriptedAuthority(cluster);
     random = new SplittableRandom(seed);
     core = new ClientCore(cluster.getIdentity(), new ClientOptions(1, 50_000), this);
@@ -114,7 +123,7 @@ final class ScriptedHosts implements ClientEnvironment {
 
   private Reply createReply(
       Request request, ResultStatus status, ByteString payload, long delayMs) {
-    View view = authority.getView(request.getObject());
+    View view = authority.getViewOfObject(request.getObject());
     return signReply(
         authority.createReceipt(request, status, payload, view, List.of()).getResult(),
         view,

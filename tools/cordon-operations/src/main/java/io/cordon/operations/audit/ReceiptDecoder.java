@@ -165,7 +165,7 @@ final class ReceiptDecoder {
         ReceiptJson.checkResult(codec, response, record, roster);
       }
     }
-    return ReceiptJson.addResult(report, codec, record.getReceipt().getReceipt(), roster);
+    return ReceiptJson.addResult(report, codec, record.getReceipt(), roster);
   }
 
   private boolean isNamed(VersionedCodec version) {
