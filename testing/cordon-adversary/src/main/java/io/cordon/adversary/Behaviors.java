@@ -19,6 +19,10 @@ public final class Behaviors {
   public static final Set<String> COSTLY_NAMES =
       Set.of("fill-probes", "large-batches", "outrun-members", "repeat-heights", "flood-gaps");
 
+  /** These act only in a cluster whose objects share shards, so {@link #getNames} omits them. */
+  public static final List<String> SHARD_NAMES =
+      List.of("cross-shard", "forge-split-checkpoint", "forge-split-start", "stall-split");
+
   public static final String FORGE_CHANGES = "forge-changes";
 
   /**
@@ -43,6 +47,21 @@ public final class Behaviors {
           defineBehavior(
               "lag-learners", LagLearnersBehavior::new, "items_withheld", "items_delayed"),
           defineBehavior("split-bundles", SplitBundlesBehavior::new, "bundles_split"),
+          defineBehavior("cross-shard", CrossShardBehavior::new, "batches_proposed"),
+          defineBehavior(
+              "forge-split-checkpoint",
+              attack ->
+                  new ObstructSplitBehavior(attack, ObstructSplitBehavior.Tactic.FORGE_CHECKPOINT),
+              "roots_forged"),
+          defineBehavior(
+              "forge-split-start",
+              attack -> new ObstructSplitBehavior(attack, ObstructSplitBehavior.Tactic.FORGE_START),
+              "roots_forged"),
+          defineBehavior(
+              "stall-split",
+              attack -> new ObstructSplitBehavior(attack, ObstructSplitBehavior.Tactic.WITHHOLD),
+              "reports_withheld",
+              "joins_withheld"),
           defineBehavior("invalid-tags", InvalidTagsBehavior::new, "tags_forged"),
           defineBehavior("feign-overload", FeignOverloadBehavior::new, "requests_refused"),
           defineBehavior(
@@ -190,7 +209,9 @@ public final class Behaviors {
   private Behaviors() {}
 
   public static List<String> getNames() {
-    return getAllNames().stream().filter(name -> !TARGETED_NAMES.contains(name)).toList();
+    return getAllNames().stream()
+        .filter(name -> !TARGETED_NAMES.contains(name) && !SHARD_NAMES.contains(name))
+        .toList();
   }
 
   public static List<String> getAllNames() {

@@ -185,7 +185,8 @@ final class FloodBehavior implements Behavior {
             SignedRequest.newBuilder()
                 .setRequest(
                     Request.newBuilder()
-                        .setObject(shard)
+                        .setObject(
+                            attack.getView().getShardMap().getObjects(shard).getFirstObject())
                         .setRequestId(attack.drawBytes(Limits.MAX_REQUEST_ID_BYTES))
                         .setDeadlineMs(expiryMs))
                 .setSignature(attack.drawBytes(SignatureScheme.SIGNATURE_BYTES)))

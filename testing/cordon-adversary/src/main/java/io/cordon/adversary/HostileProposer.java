@@ -45,17 +45,21 @@ record HostileProposer(AttackContext attack) {
   /** Sends a batch to the group's colluders, and to its correct replicas in {@code recipients}. */
   void proposeBatch(Member self, int maxBytes, IntPredicate recipients, boolean omitsVotes) {
     if (createBatch(self, maxBytes) instanceof Batch batch) {
-      ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
-      Group group = attack.getView().getGroup(batch.getShard());
-      Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
-          .map(Member::getHost)
-          .filter(host -> !attack.isCorrectHost(host) || recipients.test(host))
-          .forEach(host -> attack.sendMessage(host, Channel.REPLICA, message));
-      if (omitsVotes && Endorsements.isRequired(attack.getView(), group.getView())) {
-        requestStorageVotes(group.getView(), batch);
-      }
-      attack.countAction("batches_proposed", 1);
+      sendBatch(batch, recipients, omitsVotes);
     }
+  }
+
+  void sendBatch(Batch batch, IntPredicate recipients, boolean omitsVotes) {
+    ByteString message = ReplicaMessage.newBuilder().addBatches(batch).build().toByteString();
+    Group group = attack.getView().getGroup(batch.getShard());
+    Stream.concat(group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+        .map(Member::getHost)
+        .filter(host -> !attack.isCorrectHost(host) || recipients.test(host))
+        .forEach(host -> attack.sendMessage(host, Channel.REPLICA, message));
+    if (omitsVotes && Endorsements.isRequired(attack.getView(), group.getView())) {
+      requestStorageVotes(group.getView(), batch);
+    }
+    attack.countAction("batches_proposed", 1);
   }
 
   /** Asks as many endorsers as a correct proposer does, and prefers colluders. */

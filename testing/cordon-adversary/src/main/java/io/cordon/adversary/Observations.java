@@ -30,6 +30,7 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ReplicaMessage;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -64,7 +65,7 @@ final class Observations implements Behavior {
   private final LruCache<ByteString, Batch> batchesByDigest = new LruCache<>(16 * MAX_ITEMS);
   private final LruCache<ByteString, OrderEntry> entriesByOrderHash =
       new LruCache<>(16 * MAX_ITEMS);
-  private final TreeMap<Integer, SignedRequest> requestsByShard = new TreeMap<>();
+  private final TreeMap<Integer, SignedRequest> requestsByObject = new TreeMap<>();
 
   private @Nullable Node node;
   private CommitCertificate certificate = CommitCertificate.getDefaultInstance();
@@ -150,17 +151,25 @@ final class Observations implements Behavior {
     return List.copyOf(correctBlocks);
   }
 
-  /** Returns the latest proposed request of each shard. */
+  /** Returns the latest proposed request of each object. */
   List<SignedRequest> listRequests() {
-    return List.copyOf(requestsByShard.values());
+    return List.copyOf(requestsByObject.values());
   }
 
   @Nullable OrderEntry findEntry(ByteString orderHash) {
     return entriesByOrderHash.get(orderHash);
   }
 
+  /** Returns the proposed request with the latest deadline among the objects of {@code shard}. */
   @Nullable SignedRequest findRequest(int shard) {
-    return requestsByShard.get(shard);
+    return getView()
+        .getShardMap()
+        .getObjects(shard)
+        .streamObjects()
+        .mapToObj(requestsByObject::get)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(signed -> signed.getRequest().getDeadlineMs()))
+        .orElse(null);
   }
 
   @Nullable Batch findBatch(ByteString digest) {
@@ -214,7 +223,9 @@ final class Observations implements Behavior {
     if (!coalition.containsHost(host)) {
       batchesByDigest.put(MessageDigests.hashBatch(batch), batch);
     }
-    requestsByShard.put(batch.getShard(), batch.getRequestsList().getLast());
+    batch
+        .getRequestsList()
+        .forEach(signed -> requestsByObject.put(signed.getRequest().getObject(), signed));
   }
 
   private static <T> void appendItem(ArrayDeque<T> items, T item) {

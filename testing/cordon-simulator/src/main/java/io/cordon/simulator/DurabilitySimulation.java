@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.simulator.checks.Invariant;
+import io.cordon.simulator.checks.ShardLineage;
 import io.cordon.simulator.faults.RandomChoices;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,6 @@ final class DurabilitySimulation {
   private static final int EPISODE_COUNT = 3;
   private static final int REQUESTS_PER_SECOND = 20;
   private static final int MAX_CONSECUTIVE_CHANGES = 12;
-  private static final int MAX_CHANGE_ATTEMPTS = 10;
 
   private final RandomGenerator random;
   private final TestCluster keys;
@@ -58,9 +58,11 @@ final class DurabilitySimulation {
     int domainCount = random.nextInt(4, 7);
     int objectCount = random.nextInt(6) == 0 ? random.nextInt(16, 41) : random.nextInt(1, 4);
     boolean preloaded = random.nextInt(4) == 0;
+    int shardCount = seed < ShardScenarios.FIRST_SEED ? 0 : random.nextInt(1, 4);
     return TestCluster.newBuilder()
+        .setShardCount(shardCount)
         .setDomains(domainCount, 2)
-        .setObjects(objectCount, random.nextInt(3, domainCount + 1))
+        .setObjects(objectCount + 2 * shardCount, random.nextInt(3, domainCount + 1))
         .setPlacementSeed(seed)
         .setServiceRevision(PrescriptionService.REVISION)
         .setParameters(
@@ -72,7 +74,7 @@ final class DurabilitySimulation {
         .customizeGenesis(
             genesis -> {
               if (preloaded) {
-                genesis.getObjectsBuilder(0).setInitialStateRoot(PreloadedState.getRoot());
+                PreloadedState.preloadFirstObject(genesis, PreloadedState.getRoot());
               }
             })
         .build();
@@ -86,6 +88,9 @@ final class DurabilitySimulation {
       simulation.workload.startLoad(REQUESTS_PER_SECOND);
       changeConfigs(random.nextInt(4));
       simulation.runForMs(random.nextLong(1_000, 5_000));
+      if (keys.getIdentity().hasObjectDirectories()) {
+        startSplit();
+      }
       switch (random.nextInt(3)) {
         case 0 -> changeConfigsDuringOutage();
         case 1 -> crashAfterJoin();
@@ -95,6 +100,7 @@ final class DurabilitySimulation {
           .filter(host -> !host.isRunning())
           .forEach(SimulatedHost::restart);
       simulation.waitUntilServing("episode " + episode, /* outage= */ false);
+      simulation.waitForSplits();
       simulation.workload.stopLoad();
       simulation.workload.readBackWrites();
       simulation.waitForReads("reading back");
@@ -102,6 +108,16 @@ final class DurabilitySimulation {
     // The one copy that an episode leaves can be a new one, which lacks the history.
     simulation.waitForChangeHistory(/* allowsLoss= */ true);
     simulation.monitor.checkFinalState();
+  }
+
+  /** The episode that follows starts at a random stage of the split. */
+  private void startSplit() {
+    ShardLineage lineage = simulation.monitor.getLineage();
+    int object = random.nextInt(keys.getIdentity().getObjectCount());
+    if (lineage.getObjects(lineage.getOwner(object)).cardinality() > 1) {
+      simulation.requestSplit(object);
+      simulation.runForMs(RandomChoices.drawLogUniform(random, 10, 3_000));
+    }
   }
 
   private void changeConfigsDuringOutage() {
@@ -129,8 +145,8 @@ final class DurabilitySimulation {
     simulation.workload.readBackWrites();
     simulation.waitForReads("the last resubmission");
     List<SimulatedHost> survivors = new ArrayList<>();
-    for (int object = 0; object < keys.getIdentity().getObjectCount(); object++) {
-      List<SimulatedHost> holders = waitForHolders(object);
+    for (int shard = 0; shard < simulation.getClusterState().getShardCount(); shard++) {
+      List<SimulatedHost> holders = waitForHolders(shard);
       if (holders.stream().noneMatch(survivors::contains)) {
         survivors.add(RandomChoices.drawElement(random, holders));
       }
@@ -147,14 +163,7 @@ final class DurabilitySimulation {
     LocalClusterState state = simulation.getClusterState();
     for (int i = 0; i < changeCount; i++) {
       long sequence = state.getGlobalState().getOperatorSequence();
-      OperatorAction action = drawConfigChange((int) sequence);
-      int attemptCount = 0;
-      do {
-        Invariant.PROGRESS.checkCondition(
-            attemptCount++ < MAX_CHANGE_ATTEMPTS, "operator change %d is not applied", sequence);
-        simulation.faults.sendOperatorChange(action);
-      } while (!simulation.cluster.runUntil(
-          () -> state.getGlobalState().getOperatorSequence() > sequence, 2_000));
+      simulation.applyOperatorChange(drawConfigChange((int) sequence));
     }
   }
 
@@ -184,23 +193,23 @@ final class DurabilitySimulation {
         .toList();
   }
 
-  private List<SimulatedHost> waitForHolders(int object) {
+  private List<SimulatedHost> waitForHolders(int shard) {
     Invariant.PROGRESS.checkCondition(
-        simulation.cluster.runUntil(() -> !listHolders(object).isEmpty(), 5_000),
-        "no host executes the last height of object %d",
-        object);
-    return listHolders(object);
+        simulation.cluster.runUntil(() -> !listHolders(shard).isEmpty(), 5_000),
+        "no host executes the last height of shard %d",
+        shard);
+    return listHolders(shard);
   }
 
-  /** Returns the hosts whose member or spare has executed every height of {@code object}. */
-  private List<SimulatedHost> listHolders(int object) {
-    long height = simulation.getClusterState().getHead(object).getHeight();
+  /** Returns the hosts whose member or spare has executed every height of {@code shard}. */
+  private List<SimulatedHost> listHolders(int shard) {
+    long height = simulation.getClusterState().getHead(shard).getHeight();
     return simulation.cluster.getHosts().stream()
         .filter(
             host ->
                 host.getHandler(Node.class).getStatus().getReplicasList().stream()
                     .anyMatch(
-                        copy -> copy.getShard() == object && copy.getExecutedHeight() == height))
+                        copy -> copy.getShard() == shard && copy.getExecutedHeight() == height))
         .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.adversary.Behaviors;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.simulator.faults.FaultKind;
@@ -36,21 +37,37 @@ final class ExtendedSimulation {
 
   private ExtendedSimulation() {}
 
-  /** Returns the builder from which the scenario of {@code seed} gets its cluster. */
-  static TestCluster.Builder createClusterBuilder(long seed) {
-    return TestCluster.newBuilder()
-        .customizeGenesis(
-            genesis -> {
-              if (seed >= FIRST_SEED
-                  && seed % SEEDS_PER_LARGE_STATE == 0
-                  && genesis.getMembership().getDomainsCount() <= MAX_LARGE_STATE_DOMAIN_COUNT) {
-                genesis.getObjectsBuilder(0).setInitialStateRoot(PreloadedState.getLargeRoot());
-              }
-            });
+  /** Returns the scenario of {@code seed}, whose cluster {@code builder} completes. */
+  static Scenario generateScenario(long seed, TestCluster.Builder builder) {
+    builder.customizeGenesis(
+        genesis -> {
+          if (isExtended(seed)
+              && seed % SEEDS_PER_LARGE_STATE == 0
+              && genesis.getMembership().getDomainsCount() <= MAX_LARGE_STATE_DOMAIN_COUNT) {
+            PreloadedState.preloadFirstObject(genesis, PreloadedState.getLargeRoot());
+          }
+        });
+    List<String> behaviors =
+        Behaviors.getNames().stream()
+            .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
+            .toList();
+    return ScenarioGenerator.generateScenario(
+        seed, ShardScenarios.selectBehaviors(seed, behaviors), builder);
+  }
+
+  /** Every fourth seed with shards is also extended. */
+  private static boolean isExtended(long seed) {
+    return seed >= FIRST_SEED && (seed < ShardScenarios.FIRST_SEED || seed % 4 == 1);
   }
 
   static Simulation createSimulation(Scenario base, TraceOptions traceOptions) {
-    if (base.seed() < FIRST_SEED || base.isFaultFree()) {
+    Simulation simulation = extendScenario(base, traceOptions);
+    simulation.meanSplitGapMs = ShardScenarios.drawMeanSplitGapMs(base);
+    return simulation;
+  }
+
+  private static Simulation extendScenario(Scenario base, TraceOptions traceOptions) {
+    if (!isExtended(base.seed()) || base.isFaultFree()) {
       return new Simulation(base, traceOptions);
     }
     RandomGenerator random = new SplittableRandom(~base.seed()).split();

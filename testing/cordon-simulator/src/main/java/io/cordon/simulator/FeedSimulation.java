@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import io.cordon.adversary.Behaviors;
 import io.cordon.client.changefeed.FeedOptions;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Role;
 import io.cordon.simulator.checks.Invariant;
 import java.util.List;
@@ -28,12 +29,8 @@ final class FeedSimulation {
   /** Where the seed compromises no domain, an odd one has a domain that only forges blocks. */
   static RunResult runSeed(long seed, TraceOptions traceOptions) {
     Scenario base =
-        ScenarioGenerator.generateScenario(
-            seed,
-            Behaviors.getNames().stream()
-                .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
-                .toList(),
-            ExtendedSimulation.createClusterBuilder(seed).addClientRole(Role.ROLE_CHANGEFEED));
+        ExtendedSimulation.generateScenario(
+            seed, TestCluster.newBuilder().addClientRole(Role.ROLE_CHANGEFEED));
     Scenario scenario =
         new Scenario(
             seed,

@@ -30,6 +30,12 @@ final class PreloadedState {
     return LARGE_STATE.getRoot();
   }
 
+  static void preloadFirstObject(Genesis.Builder genesis, ByteString root) {
+    if (genesis.getShardsCount() == 0) {
+      genesis.getObjectsBuilder(0).setInitialStateRoot(root);
+    }
+  }
+
   /** Returns a source that has the state of each object whose genesis root is one of these. */
   static InitialStateSource createSource(Genesis genesis) {
     return InitialStateSource.createFromStates(object -> findState(genesis, object));

@@ -29,13 +29,14 @@ public record Scenario(
 
   public String formatSummary() {
     return String.format(
-        "seed %d: hosts per domain %s, group sizes %s, %d ms rounds, %d requests/s,"
+        "seed %d: hosts per domain %s, group sizes %s, shards %s, %d ms rounds, %d requests/s,"
             + " faults %s every %d ms for %d ms, compromised domains %s with %s, outage %b",
         seed,
         cluster.getRoster().getActiveDomains().stream()
             .map(domain -> cluster.getRoster().getActiveHosts(domain).size())
             .toList(),
         cluster.getGenesis().getObjectsList().stream().map(o -> o.getReplicaCount()).toList(),
+        cluster.getGenesis().getShardsList().stream().map(s -> s.getObjectRangesList()).toList(),
         cluster.getGenesis().getParameters().getRoundIntervalMs(),
         requestsPerSecond,
         faultKinds,

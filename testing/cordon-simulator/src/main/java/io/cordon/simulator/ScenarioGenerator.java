@@ -34,8 +34,16 @@ public final class ScenarioGenerator {
     RandomGenerator random = new SplittableRandom(seed).split();
     int[] hostCounts = drawHostCounts(random);
     int[] replicaCounts = drawReplicaCounts(random, hostCounts.length);
+    int maxShardObjectCount = 1;
+    if (seed >= ShardScenarios.FIRST_SEED) {
+      ShardScenarios.Layout layout =
+          ShardScenarios.drawLayout(random, replicaCounts, hostCounts.length);
+      builder.setShardCount(layout.shardCount()).setSiteCount(layout.siteCount());
+      replicaCounts = layout.replicaCounts().stream().mapToInt(Integer::intValue).toArray();
+      maxShardObjectCount = layout.maxShardObjectCount();
+    }
     int minHostCount = Arrays.stream(hostCounts).min().orElseThrow();
-    int tightCapacity = Math.ceilDiv(replicaCounts.length, minHostCount);
+    int tightCapacity = Math.ceilDiv(replicaCounts.length, minHostCount) + maxShardObjectCount - 1;
     TestCluster cluster =
         builder
             .setHostCounts(hostCounts)
@@ -48,7 +56,7 @@ public final class ScenarioGenerator {
             .customizeGenesis(
                 genesis -> {
                   if (random.nextInt(8) == 0) {
-                    genesis.getObjectsBuilder(0).setInitialStateRoot(PreloadedState.getRoot());
+                    PreloadedState.preloadFirstObject(genesis, PreloadedState.getRoot());
                   }
                 })
             .build();

@@ -18,10 +18,13 @@ import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.Removal;
+import io.cordon.protocol.proto.SplitShard;
 import io.cordon.protocol.runtime.EventHandler;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.host.InitialStateSource;
@@ -49,6 +52,7 @@ public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MS = 60_000;
   private static final long READ_TIMEOUT_MS = 30_000;
   private static final int SEEDS_PER_DURABILITY_RUN = 4;
+  private static final int MAX_CHANGE_ATTEMPTS = 10;
 
   /** Where events are free, a faster flood would only cost time. */
   static final long DEFAULT_FLOOD_INTERVAL_MS = 200;
@@ -83,6 +87,9 @@ public final class Simulation {
   InitialStateSource initialStates;
   long floodIntervalMs = DEFAULT_FLOOD_INTERVAL_MS;
 
+  /** The mean time between two requests for a split during the faults, or 0 for none. */
+  long meanSplitGapMs;
+
   public Simulation(Scenario scenario, TraceOptions traceOptions) {
     this.scenario = scenario;
     initialStates = PreloadedState.createSource(scenario.cluster().getGenesis());
@@ -97,8 +104,8 @@ public final class Simulation {
         new InvariantMonitor(
             cluster,
             services,
-            object ->
-                PreloadedState.findState(scenario.cluster().getGenesis(), object)
+            shard ->
+                PreloadedState.findState(scenario.cluster().getGenesis(), shard)
                     .orElse(ObjectState.EMPTY),
             faults::hasLostState,
             this::observeRecord);
@@ -108,13 +115,7 @@ public final class Simulation {
 
   /** Runs the scenario of {@code seed}, with all behaviors available to compromised hosts. */
   public static RunResult runSeed(long seed, TraceOptions traceOptions) {
-    Scenario scenario =
-        ScenarioGenerator.generateScenario(
-            seed,
-            Behaviors.getNames().stream()
-                .filter(name -> !Behaviors.COSTLY_NAMES.contains(name))
-                .toList(),
-            ExtendedSimulation.createClusterBuilder(seed));
+    Scenario scenario = ExtendedSimulation.generateScenario(seed, TestCluster.newBuilder());
     RunResult result = ExtendedSimulation.createSimulation(scenario, traceOptions).runScenario();
     return result.failure() == null && seed % SEEDS_PER_DURABILITY_RUN == 0
         ? result.appendResult(new DurabilitySimulation(seed, traceOptions).runScenario())
@@ -186,6 +187,9 @@ public final class Simulation {
         scenario.faultKinds(),
         scenario.meanFaultGapMs(),
         () -> monitor.getRecoveryChecker().findProblem() == null);
+    if (meanSplitGapMs > 0) {
+      faults.startSplits(meanSplitGapMs);
+    }
     long compromiseDelayMs = random.nextLong(scenario.faultPhaseMs());
     runForMs(compromiseDelayMs);
     scenario.compromisedDomains().forEach(this::compromiseDomain);
@@ -197,6 +201,7 @@ public final class Simulation {
       faults.endFaults();
     }
     waitUntilServing("the end of all faults", /* outage= */ false);
+    waitForSplits();
     workload.stopLoad();
     workload.readBackWrites();
     waitForReads("reading back");
@@ -260,10 +265,43 @@ public final class Simulation {
     waitUntilResolved(
         Invariant.PROGRESS, monitor.getRecoveryChecker()::findProblem, timeoutMs, since);
     IntStream.range(0, scenario.cluster().getIdentity().getObjectCount())
-        .filter(object -> !outage || monitor.getRecoveryChecker().canFormCorrectQuorum(object))
+        .filter(
+            object ->
+                !outage
+                    || monitor
+                        .getRecoveryChecker()
+                        .canFormCorrectQuorum(monitor.getLineage().getOwner(object)))
         .forEach(workload::probeObject);
     waitForReads(since);
     trace.printLine("every object serves after " + since);
+  }
+
+  /** Sends {@code actions} as one change, until the log has applied it. */
+  void applyOperatorChange(OperatorAction... actions) {
+    long sequence = getClusterState().getGlobalState().getOperatorSequence();
+    int attemptCount = 0;
+    do {
+      Invariant.PROGRESS.checkCondition(
+          attemptCount++ < MAX_CHANGE_ATTEMPTS, "operator change %d is not applied", sequence);
+      faults.sendOperatorChange(actions);
+    } while (!cluster.runUntil(
+        () -> getClusterState().getGlobalState().getOperatorSequence() > sequence, 2_000));
+  }
+
+  /** Requests a shard of its own for {@code object}, and returns once the log has the request. */
+  void requestSplit(int object) {
+    applyOperatorChange(
+        OperatorAction.newBuilder()
+            .setSplitShard(SplitShard.newBuilder().setObject(object))
+            .build());
+  }
+
+  void waitForSplits() {
+    waitUntilResolved(
+        Invariant.SPLITS_FINISH,
+        monitor.getSplitChecker()::findProblem,
+        2 * PROGRESS_TIMEOUT_MS,
+        "the end of all faults");
   }
 
   void waitForPlacement() {
@@ -273,12 +311,12 @@ public final class Simulation {
         monitor.getRecoveryChecker()::findPlacementProblem,
         2 * PROGRESS_TIMEOUT_MS + (purgatoryMs << 2 * PURGATORY_DOUBLINGS),
         "reading back");
-    for (int index = 0; index < scenario.cluster().getIdentity().getObjectCount(); index++) {
-      int object = index;
-      long height = getClusterState().getHead(object).getHeight();
+    for (int index = 0; index < getClusterState().getShardCount(); index++) {
+      int shard = index;
+      long height = getClusterState().getHead(shard).getHeight();
       waitUntilResolved(
           Invariant.CHECKPOINTS_SETTLE,
-          () -> monitor.getRecoveryChecker().findSettlingProblem(object, height),
+          () -> monitor.getRecoveryChecker().findSettlingProblem(shard, height),
           2 * PROGRESS_TIMEOUT_MS,
           "the placement converged");
     }
@@ -369,11 +407,21 @@ public final class Simulation {
       // The initial learners complete. Any other completion follows a placement or an expiry,
       // whose own record fails this check.
       Invariant.STABLE_WITHOUT_FAULTS.checkCondition(
-          !scenario.isFaultFree() || record.getLearnerChange().getComplete(),
+          !scenario.isFaultFree()
+              || record.getLearnerChange().getComplete()
+              || (meanSplitGapMs > 0 && !isSanction(record)),
           "commit %d has a %s",
           record.getCommitIndex(),
           record.getEventCase());
     }
+  }
+
+  private static boolean isSanction(ManagementRecord record) {
+    return record.hasPurgatoryChange()
+        || record.hasCheckpointVoided()
+        || record.getViewChange().getRemovalsList().stream()
+            .map(Removal::getCause)
+            .anyMatch(cause -> cause != Cause.CAUSE_DISPLACED && cause != Cause.CAUSE_OPERATOR);
   }
 
   private long sumExcessTrafficUs() {

@@ -87,15 +87,13 @@ final class Trace {
                 reference.getCommitIndex(),
                 reference.getActiveTimeMs(),
                 formatMessage(reference.getGlobalState())));
-    for (int object = 0;
-        object < cluster.getTestCluster().getGenesis().getObjectsCount();
-        object++) {
+    for (int shard = 0; shard < reference.getShardCount(); shard++) {
       printLine(
-          "object %d: height %d, %s"
+          "shard %d: height %d, %s"
               .formatted(
-                  object,
-                  reference.getHead(object).getHeight(),
-                  formatMessage(reference.getGroup(object))));
+                  shard,
+                  reference.getHead(shard).getHeight(),
+                  formatMessage(reference.getGroup(shard))));
     }
     for (SimulatedHost host : cluster.getHosts()) {
       printLine(

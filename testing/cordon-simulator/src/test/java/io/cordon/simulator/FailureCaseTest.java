@@ -118,7 +118,7 @@ class FailureCaseTest {
                           || (channel != Channel.TRANSFER && channel != Channel.REPLICA));
           simulation.runForMs(6_000);
           assertThat(getStatus(members.getLast()).getNotReadyReason())
-              .containsPattern("object 0 has [23] members, and its quorum is 4");
+              .containsPattern("shard 0 has [23] members, and its quorum is 4");
           transfersBlocked.set(false);
           members.subList(0, 3).forEach(SimulatedHost::resume);
         });

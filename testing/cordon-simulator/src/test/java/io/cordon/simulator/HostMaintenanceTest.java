@@ -51,12 +51,12 @@ class HostMaintenanceTest {
           }
           replaceDisk(host);
           assertThat(getStatus(host).getNotReadyReason())
-              .endsWith("object 0 has only 3 of 4 members");
+              .endsWith("shard 0 has only 3 of 4 members");
 
           host.restart();
           simulation.runForMs(8_000);
           assertThat(getStatus(host).getNotReadyReason())
-              .endsWith("object 0 has only 3 of 4 members");
+              .endsWith("shard 0 has only 3 of 4 members");
 
           simulation.cluster.getNetwork().removeFilter(noTransfers);
           assertThat(

@@ -40,7 +40,7 @@ class LearnerReadinessTest {
     host.restart();
 
     assertThat(simulation.cluster.runUntil(() -> getReason(host).isEmpty(), 15_000)).isFalse();
-    assertThat(getReason(host)).endsWith("object 0 has only 3 of 4 complete copies");
+    assertThat(getReason(host)).endsWith("shard 0 has only 3 of 4 complete copies");
 
     simulation.cluster.getNetwork().removeFilter(noTransfers);
     assertThat(simulation.cluster.runUntil(() -> getReason(host).isEmpty(), 90_000)).isTrue();

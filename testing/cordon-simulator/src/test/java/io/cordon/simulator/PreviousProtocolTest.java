@@ -15,7 +15,7 @@ class PreviousProtocolTest {
   private Simulation simulation;
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
+  @ValueSource(ints = {2, 3, 4, 5})
   void replacementsAndRestartsLoseNoWriteAfterTheActivation(int initialVersion) {
     simulation =
         FailureCaseTest.createSimulation(

@@ -53,7 +53,7 @@ class StalledCandidateReadinessTest {
 
           assertThat(cluster.simulation.cluster.runUntil(() -> getReason(host).isEmpty(), 20_000))
               .isFalse();
-          assertThat(getReason(host)).endsWith("object 0 has only 3 of 7 complete copies");
+          assertThat(getReason(host)).endsWith("shard 0 has only 3 of 7 complete copies");
 
           unblock.run();
           cluster.waitUntil("the host is ready", () -> getReason(host).isEmpty(), 90_000);

@@ -35,12 +35,12 @@ public final class ChangeHistoryChecker {
   private static final int RECORD_HEADER_BYTES = 8;
 
   private final SimulatedCluster cluster;
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final IntPredicate correctDomain;
   private final int objectCount;
 
   ChangeHistoryChecker(
-      SimulatedCluster cluster, ObjectHistories histories, IntPredicate correctDomain) {
+      SimulatedCluster cluster, ShardHistories histories, IntPredicate correctDomain) {
     this.cluster = cluster;
     this.histories = histories;
     this.correctDomain = correctDomain;
@@ -81,12 +81,12 @@ public final class ChangeHistoryChecker {
     return null;
   }
 
-  private static @Nullable String findCopyProblem(
+  private @Nullable String findCopyProblem(
       SimulatedHost host, int object, BitSet expected, List<BitSet> heightsByObject) {
     BitSet missing = (BitSet) expected.clone();
     missing.andNot(heightsByObject.get(object));
     for (ReplicaStatus copy : listCopies(host)) {
-      if (copy.getShard() == object
+      if (copy.getShard() == histories.getLineage().getOwner(object)
           && copy.getChangeHistory() != ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED
           && (!missing.isEmpty()
               || copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)) {
@@ -102,14 +102,16 @@ public final class ChangeHistoryChecker {
     for (ReplicaStatus copy : listCopies(host)) {
       if (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE) {
         long height = Math.min(readSnapshotHeight(host, copy), copy.getExecutedHeight());
-        BitSet missing = listChangeHeights(copy.getShard()).get(0, (int) height + 1);
-        missing.andNot(heightsByObject.get(copy.getShard()));
-        Invariant.CHANGE_HISTORY_IS_DURABLE.checkCondition(
-            missing.isEmpty(),
-            "host %d reports the complete history of object %d, but lacks the blocks at heights %s",
-            host.getIndex(),
-            copy.getShard(),
-            missing);
+        for (int object : histories.getLineage().getObjects(copy.getShard()).stream().toArray()) {
+          BitSet missing = listChangeHeights(object).get(0, (int) height + 1);
+          missing.andNot(heightsByObject.get(object));
+          Invariant.CHANGE_HISTORY_IS_DURABLE.checkCondition(
+              missing.isEmpty(),
+              "host %d reports the complete history of object %d, but lacks the blocks at heights %s",
+              host.getIndex(),
+              object,
+              missing);
+        }
       }
     }
   }
@@ -124,7 +126,7 @@ public final class ChangeHistoryChecker {
 
   private BitSet listChangeHeights(int object) {
     BitSet heights = new BitSet();
-    for (Result change : histories.replayObject(object).getChanges()) {
+    for (Result change : histories.listChanges(object)) {
       heights.set((int) change.getHeight());
     }
     return heights;

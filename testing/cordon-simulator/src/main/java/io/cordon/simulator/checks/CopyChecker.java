@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the durable data of the correct hosts, without any one of them, can rebuild every
- * receipt. So the order entry and the batch of each height up to an object's last receipt must be
- * on two correct hosts, where a later snapshot stands for both.
+ * receipt. So the order entry and the batch of each height up to a shard's last receipt must be on
+ * two correct hosts, where a later snapshot stands for both.
  *
  * <p>An injected disk loss removes no holder, so only the product's deletions can break this.
  */
@@ -39,13 +39,13 @@ final class CopyChecker {
   private static final int REQUIRED_HOLDER_COUNT = 2;
 
   /** A batch or an order entry. */
-  private record Item(int object, ByteString digest) {}
+  private record Item(int shard, ByteString digest) {}
 
   private record Snapshot(
       int host, long partition, SnapshotManifest manifest, Set<String> fileNames) {}
 
   private final SimulatedCluster cluster;
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final boolean enabled;
   private final BitSet correctHosts = new BitSet();
 
@@ -58,7 +58,7 @@ final class CopyChecker {
   private final List<Snapshot> snapshots = new ArrayList<>();
   private final long[] receiptHeights;
 
-  CopyChecker(SimulatedCluster cluster, ObjectHistories histories) {
+  CopyChecker(SimulatedCluster cluster, ShardHistories histories) {
     this.cluster = cluster;
     this.histories = histories;
     enabled = cluster.getTestCluster().getGenesis().getParameters().getCopyCount() == 0;
@@ -85,13 +85,13 @@ final class CopyChecker {
     requiredHeights.forEach(this::checkHolders);
   }
 
-  void checkReceipt(int object, long height) {
-    while (enabled && receiptHeights[object] < height) {
+  void checkReceipt(int shard, long height) {
+    while (enabled && receiptHeights[shard] < height) {
       OrderEntry entry =
-          Objects.requireNonNull(histories.findPosition(object, ++receiptHeights[object])).entry();
+          Objects.requireNonNull(histories.findPosition(shard, ++receiptHeights[shard])).entry();
       requireItem(createItem(entry), entry.getHeight());
       if (histories.needsBatch(entry)) {
-        requireItem(new Item(object, entry.getBatchDigest()), entry.getHeight());
+        requireItem(new Item(entry.getShard(), entry.getBatchDigest()), entry.getHeight());
       }
     }
   }
@@ -163,12 +163,25 @@ final class CopyChecker {
     }
   }
 
+  /** A snapshot above a split has only the objects of its own shard. */
   private void checkHolders(Item item, long height) {
+    ShardLineage lineage = histories.getLineage();
+    for (int shard = 0; shard < lineage.getShardCount(); shard++) {
+      if (lineage.haveSameHistory(shard, item.shard, height)) {
+        checkHolders(item, height, shard);
+      }
+    }
+  }
+
+  private void checkHolders(Item item, long height, int shard) {
     BitSet holders = new BitSet();
     hostsByItem.getOrDefault(item, List.of()).forEach(holders::set);
     for (Snapshot snapshot : snapshots) {
-      if (snapshot.manifest.getShard() == item.object
-          && snapshot.manifest.getCheckpoint().getHeight() >= height) {
+      long snapshotHeight = snapshot.manifest.getCheckpoint().getHeight();
+      if (snapshotHeight >= height
+          && histories
+              .getLineage()
+              .haveSameHistory(snapshot.manifest.getShard(), shard, snapshotHeight)) {
         holders.set(snapshot.host);
       }
     }
@@ -177,10 +190,11 @@ final class CopyChecker {
         holders.cardinality()
             >= Math.min(
                 REQUIRED_HOLDER_COUNT, cluster.getTestCluster().getRoster().getDomainCount()),
-        "object %d has a receipt at height %d, but the correct hosts that store height %d are %s",
-        item.object,
-        receiptHeights[item.object],
+        "shard %d has a receipt at height %d, but the correct hosts that store height %d for shard %d are %s",
+        item.shard,
+        receiptHeights[item.shard],
         height,
+        shard,
         holders);
   }
 

@@ -14,10 +14,10 @@ import java.util.Map;
 
 /** Checks what one consumer of the change feed has committed against the sequential replay. */
 public final class FeedChecker {
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final Map<Integer, Integer> changeCountsByObject = new HashMap<>();
 
-  FeedChecker(ObjectHistories histories) {
+  FeedChecker(ShardHistories histories) {
     this.histories = histories;
   }
 
@@ -27,7 +27,7 @@ public final class FeedChecker {
   }
 
   public void checkRange(ChangeRange range) {
-    List<Result> expected = histories.replayObject(range.object()).getChanges();
+    List<Result> expected = histories.listChanges(range.object());
     int count = changeCountsByObject.getOrDefault(range.object(), 0);
     for (ChangeBlock block : range.blocks()) {
       for (Change change : block.getChangesList()) {
@@ -61,7 +61,7 @@ public final class FeedChecker {
   }
 
   public void checkComplete(int object) {
-    int expectedCount = histories.replayObject(object).getChanges().size();
+    int expectedCount = histories.listChanges(object).size();
     int count = changeCountsByObject.getOrDefault(object, 0);
     Invariant.FEED_IS_COMPLETE.checkCondition(
         count == expectedCount,

@@ -35,7 +35,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Connects the checkers to a simulated cluster. Each check runs inside the step that could break
@@ -52,7 +51,8 @@ public final class InvariantMonitor {
   private final ServiceResolver services;
   private final BitSet compromisedDomains = new BitSet();
   private final ReferenceLog log;
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
+  private final SplitChecker splits;
   private final ManagementChecker management;
   private final SignatureChecker signatures;
   private final CopyChecker copies;
@@ -72,14 +72,17 @@ public final class InvariantMonitor {
     ClusterIdentity identity = cluster.getTestCluster().getIdentity();
     Service service = services.findService(identity.getGenesis().getService()).orElseThrow();
     log = new ReferenceLog(identity);
-    histories = new ObjectHistories(identity, service, initialStates, log);
-    management = new ManagementChecker(identity, log, this::isCorrectDomain);
+    ShardLineage lineage = new ShardLineage(identity);
+    splits = new SplitChecker(identity, log.getView(), lineage);
+    histories = new ShardHistories(identity, service, initialStates, log, lineage);
+    management = new ManagementChecker(log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     copies = new CopyChecker(cluster, histories);
     outcomes = new OutcomeChecker(histories, signatures, copies);
-    recovery = new RecoveryChecker(cluster, log, this::isCorrectDomain);
+    recovery = new RecoveryChecker(cluster, log, lineage, this::isCorrectDomain);
     log.getRecords().forEach(recordListener);
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));
+    log.addListener(splits);
     log.addListener(histories);
     log.addListener(management);
     log.addListener(new SettlingChecker(identity, log.getView()));
@@ -149,9 +152,15 @@ public final class InvariantMonitor {
 
   /** Counts the ordered batches that refused a request as {@code BATCH_FULL}. */
   public long countFullBatches() {
-    return IntStream.range(0, cluster.getTestCluster().getIdentity().getObjectCount())
-        .mapToLong(histories::getFullBatchCount)
-        .sum();
+    return histories.countFullBatches();
+  }
+
+  public ShardLineage getLineage() {
+    return histories.getLineage();
+  }
+
+  public SplitChecker getSplitChecker() {
+    return splits;
   }
 
   public ReferenceLog getLog() {

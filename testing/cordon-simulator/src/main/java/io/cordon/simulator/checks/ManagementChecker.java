@@ -3,7 +3,6 @@ package io.cordon.simulator.checks;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.suspicion.Restarts;
-import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -17,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks views, capacity, purgatory and exclusions at each commit of the reference log. */
 final class ManagementChecker implements ReferenceLog.Listener {
-  private final ClusterIdentity cluster;
+
   private final LocalClusterState state;
   private final IntPredicate correctDomain;
   private final Set<Integer> purgatoryHosts = new HashSet<>();
@@ -30,24 +28,30 @@ final class ManagementChecker implements ReferenceLog.Listener {
   private final Set<Long> readyReplicaIds = new HashSet<>();
   private final Map<Integer, View> currentViews = new HashMap<>();
 
-  ManagementChecker(ClusterIdentity cluster, ReferenceLog log, IntPredicate correctDomain) {
-    this.cluster = cluster;
+  ManagementChecker(ReferenceLog log, IntPredicate correctDomain) {
+
     this.state = log.getView();
     this.correctDomain = correctDomain;
     log.getRecords().forEach(this::checkRecord);
     checkCapacity();
   }
 
-  /** Returns the number of members and candidates on {@code host}. */
-  static long countReplicas(ClusterIdentity cluster, LocalClusterState state, int host) {
-    return IntStream.range(0, cluster.getObjectCount())
-        .mapToObj(state::getGroup)
-        .flatMap(
-            g ->
-                Stream.concat(
-                    g.getView().getMembersList().stream(), g.getCandidatesList().stream()))
-        .filter(member -> member.getHost() == host)
-        .count();
+  /** Returns the number of objects that have a member or a candidate on {@code host}. */
+  static long countReplicas(LocalClusterState state, int host) {
+    return state.listGroups().stream()
+        .mapToLong(
+            group ->
+                countObjects(group.getView())
+                    * Stream.concat(
+                            group.getView().getMembersList().stream(),
+                            group.getCandidatesList().stream())
+                        .filter(member -> member.getHost() == host)
+                        .count())
+        .sum();
+  }
+
+  static int countObjects(View view) {
+    return ShardLineage.decodeObjects(view.getShard(), view.getObjectRangesList()).cardinality();
   }
 
   /** Records that a correct candidate has asked to join. */
@@ -74,7 +78,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
 
   private void checkRecord(ManagementRecord record) {
     if (record.hasViewChange()) {
-      checkView(record.getViewChange().getView());
+      checkView(record.getViewChange().getView(), /* isInitial= */ record.getCommitIndex() == 0);
     } else if (record.hasPurgatoryChange() && record.getPurgatoryChange().getEntered()) {
       purgatoryHosts.addAll(record.getPurgatoryChange().getHostsList());
     } else if (record.hasPurgatoryChange()) {
@@ -90,21 +94,21 @@ final class ManagementChecker implements ReferenceLog.Listener {
     }
   }
 
-  private void checkView(View view) {
+  private void checkView(View view, boolean isInitial) {
     View previous = currentViews.put(view.getShard(), view);
     BitSet domains = new BitSet();
     for (Member member : view.getMembersList()) {
       int domain = state.getRoster().getDomainOf(member.getHost());
       Invariant.VALID_VIEW.checkCondition(
           domain == member.getDomain() && !domains.get(domain),
-          "view %d of object %d has a second or mislabelled member in domain %d",
+          "view %d of shard %d has a second or mislabelled member in domain %d",
           view.getNumber(),
           view.getShard(),
           domain);
       domains.set(domain);
-      if (previous == null) {
+      if (previous == null && isInitial) {
         usedReplicaIds.add(member.getReplicaId());
-      } else if (!previous.getMembersList().contains(member)) {
+      } else if (previous == null || !previous.getMembersList().contains(member)) {
         checkJoin(member);
       }
     }
@@ -115,7 +119,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
                 || (view.getNumber() > previous.getNumber()
                     && (view.getNumber() == view.getStartTimeMs()
                         || view.getNumber() == view.getStartTimeMs() * Restarts.VIEWS_PER_MS))),
-        "view %d of object %d has too many members or does not follow the previous view",
+        "view %d of shard %d has too many members or does not follow the previous view",
         view.getNumber(),
         view.getShard());
   }
@@ -137,7 +141,7 @@ final class ManagementChecker implements ReferenceLog.Listener {
 
   private void checkCapacity() {
     for (int host = 0; host < state.getRoster().getHostCount(); host++) {
-      long replicaCount = countReplicas(cluster, state, host);
+      long replicaCount = countReplicas(state, host);
       Invariant.HOST_CAPACITY.checkCondition(
           replicaCount <= state.getRoster().getHost(host).getCapacity(),
           "host %d has %d replicas, capacity %d",

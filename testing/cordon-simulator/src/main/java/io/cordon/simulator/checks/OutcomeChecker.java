@@ -14,13 +14,13 @@ import java.util.Objects;
 
 /** Checks what clients are told against the sequential replay. */
 public final class OutcomeChecker {
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final SignatureChecker signatures;
   private final CopyChecker copies;
   private final Map<Request, Long> heightsAtFirstSubmission = new HashMap<>();
   private final List<Request> refusedRequests = new ArrayList<>();
 
-  OutcomeChecker(ObjectHistories histories, SignatureChecker signatures, CopyChecker copies) {
+  OutcomeChecker(ShardHistories histories, SignatureChecker signatures, CopyChecker copies) {
     this.copies = copies;
     this.histories = histories;
     this.signatures = signatures;
@@ -32,7 +32,8 @@ public final class OutcomeChecker {
   }
 
   public void onSubmitted(Request request) {
-    heightsAtFirstSubmission.putIfAbsent(request, histories.getHeight(request.getObject()));
+    heightsAtFirstSubmission.putIfAbsent(
+        request, histories.getHeight(histories.getLineage().getOwner(request.getObject())));
   }
 
   /** Records the refusal of a request that was submitted once. */
@@ -48,9 +49,17 @@ public final class OutcomeChecker {
     Result result = receipt.getResult();
     checkSigners(receipt);
     signatures.checkSameHeader(receipt.getHeader(), "a receipt");
+    int shard = receipt.getHeader().getShard();
+    long height = receipt.getHeader().getHeight();
+    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
+        histories.getLineage().getObjectsAt(shard, height).get(request.getObject()),
+        "shard %d gave a receipt for object %d at height %d, where it does not own it",
+        shard,
+        request.getObject(),
+        height);
     Result expected = histories.findResult(request);
     Invariant.RECEIPT_MATCHES_REPLAY.checkCondition(
-        result.equals(expected) && receipt.getHeader().getShard() == request.getObject(),
+        result.equals(expected),
         "object %d certified %s, but the replay has %s",
         request.getObject(),
         result,
@@ -62,7 +71,7 @@ public final class OutcomeChecker {
         submissionHeight,
         request.getObject(),
         result.getHeight());
-    copies.checkReceipt(request.getObject(), result.getHeight());
+    copies.checkReceipt(shard, result.getHeight());
   }
 
   void checkRefusals() {
@@ -75,12 +84,14 @@ public final class OutcomeChecker {
 
   private void checkSigners(Receipt receipt) {
     ResultHeader header = receipt.getHeader();
-    ObjectHistories.Position position =
+    ShardHistories.Position position =
         histories.findPosition(header.getShard(), header.getHeight());
-    if (position == null || !position.orderHash().equals(header.getOrderHash())) {
+    if (position == null
+        || position.entry().getShard() != header.getShard()
+        || !position.orderHash().equals(header.getOrderHash())) {
       throw new InvariantViolation(
           Invariant.ONE_BATCH_PER_HEIGHT,
-          "a receipt has another order at height %d of object %d",
+          "a receipt has another order at height %d of shard %d",
           header.getHeight(),
           header.getShard());
     }
@@ -101,11 +112,11 @@ public final class OutcomeChecker {
                                     && signature.getReplicaId() == member.getReplicaId()))
             .count();
     Invariant.RECEIPT_QUORUM.checkCondition(
-        signerCount >= ObjectHistories.computeQuorum(view),
-        "a receipt for height %d of object %d has %d signers of its view, expected %d",
+        signerCount >= ShardHistories.computeQuorum(view),
+        "a receipt for height %d of shard %d has %d signers of its view, expected %d",
         header.getHeight(),
         header.getShard(),
         signerCount,
-        ObjectHistories.computeQuorum(view));
+        ShardHistories.computeQuorum(view));
   }
 }

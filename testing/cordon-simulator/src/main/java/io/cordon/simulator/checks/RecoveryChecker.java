@@ -15,9 +15,10 @@ import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,19 +28,24 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryChecker {
   private static final long REPLACEMENT_DEADLINE_MS = 30_000;
   private static final String MISSING_QUORUM_PATTERN =
-      "the replica of object %1$d is uncertified|object %1$d has .* members, and its quorum is .*";
+      "the replica of shard %1$d is uncertified|shard %1$d has .* members, and its quorum is .*";
 
   private final SimulatedCluster cluster;
   private final ClusterIdentity identity;
   private final LocalClusterState state;
   private final ReferenceLog log;
+  private final ShardLineage lineage;
   private final Placement placement;
   private final IntPredicate correctDomain;
 
-  /** For each object, the times since which its vacancies have had a spare domain, oldest first. */
-  private final List<Deque<Long>> vacancyStartsMs = new ArrayList<>();
+  /** For each shard, the times since which its vacancies have had a spare domain, oldest first. */
+  private final Map<Integer, Deque<Long>> vacancyStartsMs = new HashMap<>();
 
-  RecoveryChecker(SimulatedCluster cluster, ReferenceLog log, IntPredicate correctDomain) {
+  RecoveryChecker(
+      SimulatedCluster cluster,
+      ReferenceLog log,
+      ShardLineage lineage,
+      IntPredicate correctDomain) {
     this.cluster = cluster;
     this.identity = cluster.getTestCluster().getIdentity();
     this.log = log;
@@ -50,17 +56,15 @@ public final class RecoveryChecker {
       throw new IllegalArgumentException("the genesis has no valid placement", e);
     }
     this.correctDomain = correctDomain;
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      vacancyStartsMs.add(new ArrayDeque<>());
-    }
+    this.lineage = lineage;
   }
 
-  /** Call it periodically, and only while Q domains and a holder of each object are responsive. */
+  /** Call it periodically, and only while Q domains and a holder of each shard are responsive. */
   public void checkReplacementDeadlines() {
     long nowMs = cluster.getScheduler().getTimeMs();
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      Deque<Long> startsMs = vacancyStartsMs.get(object);
-      View view = state.getGroup(object).getView();
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      Deque<Long> startsMs = vacancyStartsMs.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+      View view = state.getGroup(shard).getView();
       int vacancyCount = view.getReplicaCount() - view.getMembersCount();
       long fillableCount =
           vacancyCount == 0
@@ -74,8 +78,8 @@ public final class RecoveryChecker {
       }
       Invariant.REPLACEMENT_DEADLINE.checkCondition(
           startsMs.isEmpty() || nowMs - startsMs.getFirst() <= REPLACEMENT_DEADLINE_MS,
-          "object %d has had a vacancy and a spare domain for more than %d ms",
-          object,
+          "shard %d has had a vacancy and a spare domain for more than %d ms",
+          shard,
           REPLACEMENT_DEADLINE_MS);
     }
   }
@@ -87,24 +91,24 @@ public final class RecoveryChecker {
    */
   public @Nullable String findProblem() {
     List<SimulatedHost> hosts = cluster.getHosts().stream().filter(this::isAvailable).toList();
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      View view = state.getGroup(object).getView();
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      View view = state.getGroup(shard).getView();
       if (view.getMembersCount() < view.getReplicaCount()
           && countSpareDomains(view, _ -> true) > 0) {
-        return "object %d has %d of %d members"
-            .formatted(object, view.getMembersCount(), view.getReplicaCount());
+        return "shard %d has %d of %d members"
+            .formatted(shard, view.getMembersCount(), view.getReplicaCount());
       }
       for (Member member : view.getMembersList()) {
         boolean stopped = !cluster.getHost(member.getHost()).isRunning();
         if (stopped || (correctDomain.test(member.getDomain()) && !isRecovered(member, view))) {
-          return "replica %d of object %d on host %d is not serving"
-              .formatted(member.getReplicaId(), object, member.getHost());
+          return "replica %d of shard %d on host %d is not serving"
+              .formatted(member.getReplicaId(), shard, member.getHost());
         }
       }
     }
     for (SimulatedHost host : hosts) {
       String reason = host.getHandler(Node.class).getStatus().getNotReadyReason();
-      // In an outage, the running hosts can lack the capacity for an object's quorum.
+      // In an outage, the running hosts can lack the capacity for a shard's quorum.
       if (!reason.isEmpty() && !isCausedByMissingQuorum(reason)) {
         return "host " + host.getIndex() + " is not ready: " + reason;
       }
@@ -114,16 +118,16 @@ public final class RecoveryChecker {
 
   /**
    * Returns null if no correct domain is ineligible or has a host in purgatory, and each that is
-   * among an object's first n eligible domains and has capacity has a member. A compromised domain
+   * among a shard's first n eligible domains and has capacity has a member. A compromised domain
    * may decline its rank.
    */
   public @Nullable String findPlacementProblem() {
     List<SimulatedHost> hosts = cluster.getHosts().stream().filter(this::isAvailable).toList();
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      View view = state.getGroup(object).getView();
-      List<Integer> ineligibleDomains = log.listIneligibleDomains(object);
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      View view = state.getGroup(shard).getView();
+      List<Integer> ineligibleDomains = log.listIneligibleDomains(shard);
       List<Integer> vacantDomains =
-          computeRanking(object).stream()
+          computeRanking(shard).stream()
               .filter(state.getRoster()::isActiveDomain)
               .filter(domain -> !ineligibleDomains.contains(domain))
               .limit(view.getReplicaCount())
@@ -135,11 +139,11 @@ public final class RecoveryChecker {
           return "host %d is in purgatory".formatted(host.getIndex());
         }
         if (ineligibleDomains.contains(host.getDomain())) {
-          return "domain %d is ineligible for object %d".formatted(host.getDomain(), object);
+          return "domain %d is ineligible for shard %d".formatted(host.getDomain(), shard);
         }
-        if (vacantDomains.contains(host.getDomain()) && hasCapacity(host.getIndex(), object)) {
-          return "object %d has no member in its leading domain %d"
-              .formatted(object, host.getDomain());
+        if (vacantDomains.contains(host.getDomain()) && hasCapacity(host.getIndex(), shard)) {
+          return "shard %d has no member in its leading domain %d"
+              .formatted(shard, host.getDomain());
         }
       }
     }
@@ -147,30 +151,30 @@ public final class RecoveryChecker {
   }
 
   /**
-   * Returns null if {@code object} has settled {@code height}, which needs enough complete copies.
+   * Returns null if {@code shard} has settled {@code height}, which needs enough complete copies.
    */
-  public @Nullable String findSettlingProblem(int object, long height) {
-    long settledHeight = state.getGroup(object).getSettledHeight();
+  public @Nullable String findSettlingProblem(int shard, long height) {
+    long settledHeight = state.getGroup(shard).getSettledHeight();
     return settledHeight >= height
         ? null
-        : "object %d has settled height %d, expected %d".formatted(object, settledHeight, height);
+        : "shard %d has settled height %d, expected %d".formatted(shard, settledHeight, height);
   }
 
   /**
    * Returns null if every member and learner in a correct domain is complete and has executed its
-   * object's head, and each object has its copy count as far as correct hosts can take learners.
+   * shard's head, and each shard has its copy count as far as correct hosts can take learners.
    */
   public @Nullable String findCopyProblem() {
-    for (int object = 0; object < identity.getObjectCount(); object++) {
-      Group group = state.getGroup(object);
+    for (int shard = 0; shard < state.getShardCount(); shard++) {
+      Group group = state.getGroup(shard);
       List<Member> copies =
           Stream.concat(
                   group.getView().getMembersList().stream(), group.getCandidatesList().stream())
               .toList();
       for (Member copy : copies) {
         if (correctDomain.test(copy.getDomain()) && !isComplete(group, copy)) {
-          return "replica %d of object %d on host %d is incomplete or behind"
-              .formatted(copy.getReplicaId(), object, copy.getHost());
+          return "replica %d of shard %d on host %d is incomplete or behind"
+              .formatted(copy.getReplicaId(), shard, copy.getHost());
         }
       }
       int expectedCount =
@@ -178,10 +182,10 @@ public final class RecoveryChecker {
               identity.getParameters(), state.getRoster(), group.getView().getReplicaCount());
       for (SimulatedHost host : cluster.getHosts()) {
         if (copies.size() < expectedCount
-            && canTakeLearner(host)
+            && canTakeLearner(host, group.getView())
             && copies.stream().noneMatch(copy -> copy.getDomain() == host.getDomain())) {
-          return "object %d has %d of %d copies, although host %d can take one"
-              .formatted(object, copies.size(), expectedCount, host.getIndex());
+          return "shard %d has %d of %d copies, although host %d can take one"
+              .formatted(shard, copies.size(), expectedCount, host.getIndex());
         }
       }
     }
@@ -203,20 +207,27 @@ public final class RecoveryChecker {
                         && status.getExecutedHeight() >= headHeight);
   }
 
-  /** A learner leaves the capacity for one member free. */
-  private boolean canTakeLearner(SimulatedHost host) {
+  /** A learner leaves the capacity for one member of any shard free. */
+  private boolean canTakeLearner(SimulatedHost host, View view) {
+    int maxObjectCount =
+        state.listGroups().stream()
+            .mapToInt(group -> ManagementChecker.countObjects(group.getView()))
+            .max()
+            .orElseThrow();
     return isAvailable(host)
         && !Placement.isDedicatedStandby(state.getRoster(), host.getIndex())
-        && ManagementChecker.countReplicas(identity, state, host.getIndex()) + 1
-            < state.getRoster().getHost(host.getIndex()).getCapacity();
+        && ManagementChecker.countReplicas(state, host.getIndex())
+                + ManagementChecker.countObjects(view)
+                + maxObjectCount
+            <= state.getRoster().getHost(host.getIndex()).getCapacity();
   }
 
   /**
-   * Returns whether the correct members and spare domains of {@code object} make a quorum. In an
+   * Returns whether the correct members and spare domains of {@code shard} make a quorum. In an
    * outage, the running correct hosts can lack the capacity for one.
    */
-  public boolean canFormCorrectQuorum(int object) {
-    View view = state.getGroup(object).getView();
+  public boolean canFormCorrectQuorum(int shard) {
+    View view = state.getGroup(shard).getView();
     return view.getMembersList().stream()
                 .filter(member -> correctDomain.test(member.getDomain()))
                 .count()
@@ -224,14 +235,15 @@ public final class RecoveryChecker {
         >= Quorums.getGroupQuorum(view.getReplicaCount());
   }
 
-  public List<Integer> computeRanking(int object) {
-    return placement.computeRanking(object, state.getRoster().getDomainCount());
+  public List<Integer> computeRanking(int shard) {
+    return placement.computeRanking(
+        lineage.getInitialAncestor(shard), state.getRoster().getDomainCount());
   }
 
   private boolean isCausedByMissingQuorum(String notReadyReason) {
-    return IntStream.range(0, identity.getObjectCount())
-        .filter(object -> !Views.hasQuorum(state.getGroup(object).getView()))
-        .anyMatch(object -> notReadyReason.matches(MISSING_QUORUM_PATTERN.formatted(object)));
+    return IntStream.range(0, state.getShardCount())
+        .filter(shard -> !Views.hasQuorum(state.getGroup(shard).getView()))
+        .anyMatch(shard -> notReadyReason.matches(MISSING_QUORUM_PATTERN.formatted(shard)));
   }
 
   /** Without a quorum no checkpoint is certified, but each member must still have caught up. */
@@ -261,20 +273,23 @@ public final class RecoveryChecker {
 
   /**
    * A candidate of a full group fills no vacancy, so it does not extend the deadline of another
-   * object.
+   * shard.
    */
-  private boolean hasCapacity(int host, int object) {
+  private boolean hasCapacity(int host, int shard) {
     long optionalCount =
-        IntStream.range(0, identity.getObjectCount())
+        IntStream.range(0, state.getShardCount())
             .mapToObj(state::getGroup)
             .filter(
                 group ->
                     group.getView().getMembersCount() == group.getView().getReplicaCount()
                         && Views.findByHost(group.getCandidatesList(), host) != null)
-            .count();
-    return Views.findByHost(state.getGroup(object).getCandidatesList(), host) != null
-        || ManagementChecker.countReplicas(identity, state, host) - optionalCount
-            < state.getRoster().getHost(host).getCapacity();
+            .mapToLong(group -> ManagementChecker.countObjects(group.getView()))
+            .sum();
+    return Views.findByHost(state.getGroup(shard).getCandidatesList(), host) != null
+        || ManagementChecker.countReplicas(state, host)
+                - optionalCount
+                + ManagementChecker.countObjects(state.getGroup(shard).getView())
+            <= state.getRoster().getHost(host).getCapacity();
   }
 
   private boolean isAvailable(SimulatedHost host) {

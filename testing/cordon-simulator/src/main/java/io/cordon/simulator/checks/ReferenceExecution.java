@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Runs the production executor on one object's history, only when a {@link BatchBudget} needs its
+ * Runs the production executor on one shard's history, only when a {@link BatchBudget} needs its
  * exact cost. The replay takes no result from it.
  */
 final class ReferenceExecution {

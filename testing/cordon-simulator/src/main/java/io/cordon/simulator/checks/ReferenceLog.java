@@ -28,7 +28,6 @@ public final class ReferenceLog {
 
   private record State(Commit commit, List<View> views, @Nullable StateSummary summary) {}
 
-  private final ClusterIdentity cluster;
   private final ClusterStateMachine stateMachine;
   private final LocalClusterState clusterState;
   private final List<State> states = new ArrayList<>();
@@ -37,7 +36,7 @@ public final class ReferenceLog {
   private EpochChain chain;
 
   ReferenceLog(ClusterIdentity cluster) {
-    this.cluster = cluster;
+
     stateMachine = new ClusterStateMachine(cluster);
     clusterState = new LocalClusterState(cluster);
     clusterState.applyUpdate(stateMachine.createFullUpdate());
@@ -47,7 +46,7 @@ public final class ReferenceLog {
         new State(new Commit(0, 0, /* startsTimeline= */ false, List.of()), listViews(), null));
   }
 
-  /** Returns the state after the last commit. It is current for every object. */
+  /** Returns the state after the last commit. It is current for every shard. */
   public LocalClusterState getView() {
     return clusterState;
   }
@@ -61,8 +60,8 @@ public final class ReferenceLog {
     return chain;
   }
 
-  List<Integer> listIneligibleDomains(int object) {
-    return stateMachine.listIneligibleDomains(object);
+  List<Integer> listIneligibleDomains(int shard) {
+    return stateMachine.listIneligibleDomains(shard);
   }
 
   void addListener(Listener listener) {
@@ -114,17 +113,24 @@ public final class ReferenceLog {
   /** Checks what a host has built from its domain's updates. */
   void checkHostView(int host, LocalClusterState hostView) {
     List<View> expected = getState(host, hostView.getCommitIndex()).views;
-    for (int object = 0; object < expected.size(); object++) {
-      View actual = hostView.getGroup(object).getView();
-      if (actual.getNumber() != expected.get(object).getNumber()) {
+    Invariant.ONE_CLUSTER_STATE.checkCondition(
+        hostView.getShardCount() == expected.size(),
+        "host %d has %d shards at commit %d, expected %d",
+        host,
+        hostView.getShardCount(),
+        hostView.getCommitIndex(),
+        expected.size());
+    for (int shard = 0; shard < expected.size(); shard++) {
+      View actual = hostView.getGroup(shard).getView();
+      if (actual.getNumber() != expected.get(shard).getNumber()) {
         throw new InvariantViolation(
             Invariant.ONE_CLUSTER_STATE,
-            "host %d has view %d of object %d at commit %d, expected %d",
+            "host %d has view %d of shard %d at commit %d, expected %d",
             host,
             actual.getNumber(),
-            object,
+            shard,
             hostView.getCommitIndex(),
-            expected.get(object).getNumber());
+            expected.get(shard).getNumber());
       }
     }
   }
@@ -172,8 +178,8 @@ public final class ReferenceLog {
   }
 
   private List<View> listViews() {
-    return IntStream.range(0, cluster.getObjectCount())
-        .mapToObj(object -> clusterState.getGroup(object).getView())
+    return IntStream.range(0, clusterState.getShardCount())
+        .mapToObj(shard -> clusterState.getGroup(shard).getView())
         .toList();
   }
 

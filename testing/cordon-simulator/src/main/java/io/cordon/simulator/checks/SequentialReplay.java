@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.SignedRequest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,18 +24,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's history, executed on a hash map. It shares only the service with the replicas, and
- * the exact end of a full batch, which {@link BatchBudget} bounds. It assumes what the workload
- * guarantees: clients have all roles and never reuse a request id.
+ * One shard's history, executed on a hash map for each object. It shares only the service with the
+ * replicas, and the exact end of a full batch, which {@link BatchBudget} bounds. It assumes what
+ * the workload guarantees: clients have all roles and never reuse a request id.
  */
 final class SequentialReplay {
   private record Value(byte[] bytes, long expiresAtMs, long height) {}
 
   private final ClusterIdentity cluster;
   private final Service service;
-  private final Map<ByteString, Value> values = new HashMap<>();
+  private final Map<Integer, Map<ByteString, Value>> valuesByObject = new HashMap<>();
   private final Map<ByteString, Result> resultsByRequestDigest = new HashMap<>();
-  private final List<Result> changes = new ArrayList<>();
+  private final Map<Integer, List<Result>> changesByObject = new HashMap<>();
   private final ReferenceExecution reference;
   private long height;
   private int maxValueBytes;
@@ -59,12 +60,13 @@ final class SequentialReplay {
     return resultsByRequestDigest.get(requestDigest);
   }
 
-  /** Returns the results of the requests that wrote, in order. */
-  List<Result> getChanges() {
-    return changes;
+  /** Returns the results of the requests that wrote to {@code object}, in order. */
+  List<Result> getChanges(int object) {
+    return changesByObject.computeIfAbsent(object, _ -> new ArrayList<>());
   }
 
-  void executeBatch(OrderEntry entry, Batch batch) {
+  /** Executes the requests of {@code batch} for {@code ownedObjects}. */
+  void executeBatch(OrderEntry entry, Batch batch, BitSet ownedObjects) {
     height = entry.getHeight();
     reference.addBatch(entry, batch);
     BatchBudget budget = new BatchBudget(maxValueBytes, reference::findFirstFullIndex);
@@ -76,6 +78,8 @@ final class SequentialReplay {
       Request request = batch.getRequests(index).getRequest();
       ByteString digest = MessageDigests.hashRequest(request);
       if (resultsByRequestDigest.containsKey(digest)
+          || request.getObject() < 0
+          || !ownedObjects.get(request.getObject())
           || request.getReadsChangeHead()
           || !isExecutable(entry, batch.getRequests(index), digest)) {
         continue;
@@ -94,7 +98,8 @@ final class SequentialReplay {
               .build();
       resultsByRequestDigest.put(digest, result);
       if (!context.writtenKeys.isEmpty()) {
-        changes.add(result.toBuilder().setRequestDigest(FeedChecker.hashContent(request)).build());
+        getChanges(request.getObject())
+            .add(result.toBuilder().setRequestDigest(FeedChecker.hashContent(request)).build());
       }
     }
   }
@@ -104,7 +109,6 @@ final class SequentialReplay {
     long remainingMs = request.getDeadlineMs() - entry.getLogTimeMs();
     return remainingMs >= 0
         && remainingMs <= cluster.getParameters().getMaxRequestLifetimeMs()
-        && request.getObject() == entry.getShard()
         && !request.getRequestId().isEmpty()
         && request.getRequestId().size() <= Limits.MAX_REQUEST_ID_BYTES
         && request.getPayload().size() <= Limits.MAX_REQUEST_PAYLOAD_BYTES
@@ -122,6 +126,7 @@ final class SequentialReplay {
     private final OrderEntry entry;
     private final Request request;
     private final BatchBudget budget;
+    private final Map<ByteString, Value> values;
     private final Set<ByteString> usedKeys = new HashSet<>();
     private final Set<ByteString> writtenKeys = new HashSet<>();
 
@@ -129,6 +134,7 @@ final class SequentialReplay {
       this.budget = budget;
       this.entry = entry;
       this.request = request;
+      values = valuesByObject.computeIfAbsent(request.getObject(), _ -> new HashMap<>());
     }
 
     @Override
@@ -202,7 +208,7 @@ final class SequentialReplay {
 
     @Override
     public int getObjectIndex() {
-      return entry.getShard();
+      return request.getObject();
     }
 
     @Override

@@ -13,7 +13,9 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.proto.ShardSplit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import java.util.Map;
  * Checks that a checkpoint settles only after enough domains have stated that they have its state.
  */
 final class SettlingChecker implements ReferenceLog.Listener {
-  private record Copy(int object, int domain) {}
+  private record Copy(int shard, int domain) {}
 
   private final ClusterIdentity cluster;
   private final LocalClusterState state;
@@ -42,15 +44,26 @@ final class SettlingChecker implements ReferenceLog.Listener {
   @Override
   public void onCommit(List<DomainBlock> blocks, CommitEffects effects) {
     blocks.forEach(this::recordStatements);
+    effects.records().stream()
+        .filter(ManagementRecord::hasShardSplit)
+        .forEach(record -> inheritStatements(record.getShardSplit()));
     for (GroupUpdate update : effects.update().getGroupsList()) {
-      int object = update.getHead().getShard();
-      long height = state.getGroup(object).getSettledHeight();
-      if (height > settledHeights[object]) {
-        checkHolders(object, height);
+      int shard = update.getHead().getShard();
+      long height = state.getGroup(shard).getSettledHeight();
+      if (height > settledHeights[shard]) {
+        checkHolders(shard, height);
       }
-      settledHeights[object] = height;
+      settledHeights[shard] = height;
     }
     rosterBeforeCommit = state.getRoster();
+  }
+
+  /** A copy of the parent's checkpoint at the split is also one of the child's. */
+  private void inheritStatements(ShardSplit split) {
+    for (int domain : state.getRoster().getActiveDomains()) {
+      long height = statedHeights.getOrDefault(new Copy(split.getParent(), domain), 0L);
+      statedHeights.put(new Copy(split.getChild(), domain), Math.min(height, split.getHeight()));
+    }
   }
 
   private void recordStatements(DomainBlock block) {
@@ -88,7 +101,7 @@ final class SettlingChecker implements ReferenceLog.Listener {
   }
 
   /** Only a low {@code copy_count} or total capacity waives the copies. */
-  private void checkHolders(int object, long height) {
+  private void checkHolders(int shard, long height) {
     Roster roster = rosterBeforeCommit;
     int requiredCount = Math.min(roster.getActiveDomains().size(), roster.getMaxFaulty() + 2);
     int copyCount = cluster.getParameters().getCopyCount();
@@ -98,13 +111,13 @@ final class SettlingChecker implements ReferenceLog.Listener {
     }
     long holderCount =
         roster.getActiveDomains().stream()
-            .filter(domain -> statedHeights.getOrDefault(new Copy(object, domain), 0L) >= height)
+            .filter(domain -> statedHeights.getOrDefault(new Copy(shard, domain), 0L) >= height)
             .count();
     Invariant.COPIES_BEFORE_SETTLING.checkCondition(
         holderCount >= requiredCount,
-        "height %d of object %d settles with copies in %d domains, expected %d",
+        "height %d of shard %d settles with copies in %d domains, expected %d",
         height,
-        object,
+        shard,
         holderCount,
         requiredCount);
   }

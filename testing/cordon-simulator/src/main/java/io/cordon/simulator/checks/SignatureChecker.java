@@ -24,9 +24,9 @@ import java.util.function.IntPredicate;
 final class SignatureChecker {
   private record Slot(long epoch, long round, int domain) {}
 
-  private record Height(int object, long height) {}
+  private record Height(int shard, long height) {}
 
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final IntPredicate correctDomain;
   private final IntPredicate domainLostState;
   private final Map<Slot, List<BlockHeader>> blocks = new HashMap<>();
@@ -36,10 +36,18 @@ final class SignatureChecker {
   private final BitSet divergentObjects = new BitSet();
 
   SignatureChecker(
-      ObjectHistories histories, IntPredicate correctDomain, IntPredicate domainLostState) {
+      ShardHistories histories, IntPredicate correctDomain, IntPredicate domainLostState) {
     this.histories = histories;
     this.correctDomain = correctDomain;
     this.domainLostState = domainLostState;
+  }
+
+  private boolean isDivergent(Height height) {
+    return !divergentObjects.isEmpty()
+        && histories
+            .getLineage()
+            .getObjectsAt(height.shard, height.height)
+            .intersects(divergentObjects);
   }
 
   void setDivergent(int object, boolean divergent) {
@@ -72,8 +80,9 @@ final class SignatureChecker {
   void checkHeader(int host, SignedHeader signed) {
     ResultHeader header = signed.getHeader();
     Height height = new Height(header.getShard(), header.getHeight());
-    ObjectHistories.Position position = histories.findPosition(height.object, height.height);
+    ShardHistories.Position position = histories.findPosition(height.shard, height.height);
     if (position == null
+        || position.entry().getShard() != height.shard
         || !position.orderHash().equals(header.getOrderHash())
         || position.entry().getView() != header.getView()) {
       throw new InvariantViolation(
@@ -91,7 +100,7 @@ final class SignatureChecker {
         height,
         signed.getSignature().getReplicaId(),
         header.getView());
-    if (!divergentObjects.get(height.object)) {
+    if (!isDivergent(height)) {
       checkSameHeader(header, "host " + host);
     }
   }
@@ -112,13 +121,11 @@ final class SignatureChecker {
   void checkReport(int host, CheckpointReport report) {
     Height height = new Height(ReplicaIds.getShard(report.getReplicaId()), report.getHeight());
     Invariant.ONE_BATCH_PER_HEIGHT.checkCondition(
-        histories.findPosition(height.object, height.height)
-                instanceof ObjectHistories.Position position
-            && position.orderHash().equals(report.getOrderHash()),
+        report.getOrderHash().equals(histories.findOrderHash(height.shard, height.height)),
         "host %d reported another order at %s",
         host,
         height);
-    if (divergentObjects.get(height.object)) {
+    if (isDivergent(height)) {
       return;
     }
     CheckpointReport input = report.toBuilder().clearReplicaId().clearStateRoot().build();

@@ -23,13 +23,13 @@ public final class VoteChecker {
   private static final long MAX_LAG_ACTIVE_MS = 2_000;
 
   private final SimulatedHost host;
-  private final ObjectHistories histories;
+  private final ShardHistories histories;
   private final LongUnaryOperator executedHeights;
   private final Map<ByteString, ByteString> digestsByStoredValue = new HashMap<>();
   private final Set<Long> caughtUpReplicaIds = new HashSet<>();
   private long firstUpdateActiveTimeMs = -1;
 
-  VoteChecker(SimulatedHost host, ObjectHistories histories, LongUnaryOperator executedHeights) {
+  VoteChecker(SimulatedHost host, ShardHistories histories, LongUnaryOperator executedHeights) {
     this.executedHeights = executedHeights;
     this.host = host;
     this.histories = histories;
@@ -77,7 +77,7 @@ public final class VoteChecker {
   }
 
   private void checkCaughtUp(long replicaId) {
-    ObjectHistories.PlacedReplica placed = histories.findPlacedReplica(replicaId);
+    ShardHistories.PlacedReplica placed = histories.findPlacedReplica(replicaId);
     if (placed == null || placed.member().getHost() != host.getIndex()) {
       throw new InvariantViolation(
           Invariant.CAUGHT_UP_BEFORE_VOTE,

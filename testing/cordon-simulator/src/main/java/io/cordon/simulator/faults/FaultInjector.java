@@ -44,6 +44,7 @@ public final class FaultInjector {
   private final Map<String, Long> faultCounts = new TreeMap<>();
   private List<FaultKind> kinds = List.of();
   private boolean injecting;
+  private boolean splitting;
   private long lastUnhealthyMs;
 
   /** Call it before the hosts start, so that the oldest disk copies have never been opened. */
@@ -81,17 +82,27 @@ public final class FaultInjector {
     }
   }
 
-  /** Aims some extra faults at epoch changes and transfers, which random times rarely hit. */
+  /** Requests splits at random times until {@link #endFaults}. */
+  public void startSplits(long meanGapMs) {
+    splitting = true;
+    scheduleSplit(meanGapMs);
+  }
+
+  /**
+   * Aims some extra faults at epoch changes, transfers and splits, which random times rarely hit.
+   */
   public void onManagementRecord(ManagementRecord record) {
     boolean epochChange = record.hasMembershipChange() && random.nextBoolean();
     boolean placement = record.hasCandidateChange() && random.nextInt(8) == 0;
-    if (epochChange || placement) {
+    boolean split =
+        splitting && (record.hasOperatorChange() || record.hasShardSplit()) && random.nextBoolean();
+    if (epochChange || placement || split) {
       List<Integer> hosts =
           placement && random.nextBoolean()
               ? List.of(record.getCandidateChange().getCandidate().getHost())
               : drawTargets();
       scheduler.scheduleUs(
-          RandomChoices.drawLogUniform(random, 100, 400_000),
+          RandomChoices.drawLogUniform(random, 100, split ? 2_000_000 : 400_000),
           () -> {
             if (injecting) {
               injectFault(hosts);
@@ -112,6 +123,7 @@ public final class FaultInjector {
   /** Ends every active fault and starts no other. */
   public void endFaults() {
     injecting = false;
+    splitting = false;
     List.copyOf(activeFaults).forEach(this::endFault);
   }
 
@@ -165,6 +177,17 @@ public final class FaultInjector {
         });
   }
 
+  private void scheduleSplit(long meanGapMs) {
+    scheduler.scheduleMs(
+        random.nextLong(2 * meanGapMs),
+        () -> {
+          if (splitting) {
+            trace.accept("request " + operatorChanges.sendSplits(clusterState.get()).description());
+            scheduleSplit(meanGapMs);
+          }
+        });
+  }
+
   private void injectFault(List<Integer> hosts) {
     FaultKind kind = RandomChoices.drawElement(random, kinds);
     ActiveFault fault =
@@ -212,7 +235,7 @@ public final class FaultInjector {
       case 3 -> RandomChoices.drawSubset(random, listValidators(), 1);
       case 4 -> RandomChoices.drawSubset(random, listValidators(), 1 + random.nextInt(4));
       case 5, 6, 7 -> listHosts(drawDomains(1));
-      case 8 -> listHosts(drawDomains(roster.getMaxFaulty()));
+      case 8 -> listHosts(drawSiteOrFaultyDomains());
       case 9 -> listHosts(drawDomains(roster.getMaxFaulty() + 1));
       case 10 -> RandomChoices.drawSubset(random, allHosts, random.nextInt(allHosts.size()) + 1);
       default -> RandomChoices.drawSubset(random, allHosts, allHosts.size());
@@ -223,6 +246,17 @@ public final class FaultInjector {
     return cluster.getHosts().stream()
         .filter(h -> h.isRunning() && h.getHandler(EventHandler.class).getStatus().getValidator())
         .map(SimulatedHost::getIndex)
+        .toList();
+  }
+
+  /** Returns the domains of one site, or f domains in a cluster without sites. */
+  private List<Integer> drawSiteOrFaultyDomains() {
+    if (roster.getDomain(0).getSite().isEmpty()) {
+      return drawDomains(roster.getMaxFaulty());
+    }
+    String site = roster.getDomain(drawDomains(1).getFirst()).getSite();
+    return roster.getActiveDomains().stream()
+        .filter(domain -> roster.getDomain(domain).getSite().equals(site))
         .toList();
   }
 

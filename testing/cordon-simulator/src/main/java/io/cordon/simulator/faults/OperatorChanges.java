@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
+import io.cordon.protocol.proto.SplitShard;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -42,6 +43,26 @@ final class OperatorChanges {
           default -> List.of(drawStandbys(roster, domain));
         };
     return signAndSendChange(state, OperatorChange.newBuilder().addAllActions(actions));
+  }
+
+  /** Requests one to three splits or group sizes, for objects that may have a shard already. */
+  ActiveFault sendSplits(LocalClusterState state) {
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 4) : 1; count > 0; count--) {
+      change.addActions(random.nextInt(4) == 0 ? drawReplicaCount() : drawSplit(state));
+    }
+    return signAndSendChange(state, change);
+  }
+
+  private OperatorAction drawSplit(LocalClusterState state) {
+    int object = random.nextInt(keys.getIdentity().getObjectCount());
+    SplitShard.Builder split =
+        random.nextBoolean()
+            ? SplitShard.newBuilder().setObject(object)
+            : SplitShard.newBuilder()
+                .setShard(state.getShardMap().getShardOf(object))
+                .setFirstMovedObject(object);
+    return OperatorAction.newBuilder().setSplitShard(split).build();
   }
 
   ActiveFault signAndSendChange(LocalClusterState state, OperatorChange.Builder builder) {

@@ -20,9 +20,11 @@ import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.OrderEntry;
+import io.cordon.protocol.proto.OrderHead;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.ShardSplit;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.Vote;
 import java.util.ArrayList;
@@ -35,15 +37,18 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Each object's views, order and batches, from the reference log. It checks the order. */
-final class ObjectHistories implements ReferenceLog.Listener {
+/**
+ * Each shard's views, order and batches, from the reference log. It checks the order. A shard's
+ * history starts with the entries that it has inherited in a split.
+ */
+final class ShardHistories implements ReferenceLog.Listener {
   /** One ordered height. */
   record Position(OrderEntry entry, ByteString orderHash, long activeTimeMs) {}
 
   /** A member or learner, and the active time at which it was placed or became a member. */
   record PlacedReplica(Member member, long startActiveTimeMs) {}
 
-  private record ViewKey(int object, long number) {}
+  private record ViewKey(int shard, long number) {}
 
   private final ClusterIdentity cluster;
   private final Service service;
@@ -51,7 +56,8 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private final Map<ByteString, ClientDirectory> clientsByDigest = new HashMap<>();
   private final Set<OrderEntry> abandonedEntries = new HashSet<>();
   private final List<List<Position>> positions = new ArrayList<>();
-  private final List<SequentialReplay> replays = new ArrayList<>();
+  private final List<ByteString> startOrderHashes = new ArrayList<>();
+  private final Map<Integer, SequentialReplay> replays = new HashMap<>();
   private final Map<ViewKey, View> views = new HashMap<>();
   private final Map<Long, PlacedReplica> placedReplicas = new HashMap<>();
   private final Set<Long> memberIds = new HashSet<>();
@@ -62,23 +68,26 @@ final class ObjectHistories implements ReferenceLog.Listener {
   private final Map<ByteString, Set<Long>> votersByDigest = new HashMap<>();
   private final Map<ByteString, BitSet> votingDomainsByDigest = new HashMap<>();
   private final LocalClusterState state;
+  private final ShardLineage lineage;
 
   /** The roster before the commit that is being checked. */
   private Roster roster;
 
-  ObjectHistories(
+  ShardHistories(
       ClusterIdentity cluster,
       Service service,
       IntFunction<ObjectState> initialStates,
-      ReferenceLog log) {
+      ReferenceLog log,
+      ShardLineage lineage) {
+    this.lineage = lineage;
     state = log.getView();
     recordClients();
     this.initialStates = initialStates;
     this.cluster = cluster;
     this.service = service;
-    for (int object = 0; object < cluster.getObjectCount(); object++) {
+    for (int shard = 0; shard < lineage.getShardCount(); shard++) {
       positions.add(new ArrayList<>());
-      replays.add(createReplay(object));
+      startOrderHashes.add(cluster.computeInitialOrderHash(shard));
     }
     addViews(log.getRecords());
     roster = state.getRoster();
@@ -101,7 +110,25 @@ final class ObjectHistories implements ReferenceLog.Listener {
         appendEntry(entry, effects.update().getActiveTimeMs());
       }
     }
+    effects.records().stream()
+        .filter(ManagementRecord::hasShardSplit)
+        .forEach(record -> addChild(record.getShardSplit()));
     roster = state.getRoster();
+  }
+
+  ShardLineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns the order hash at a height that {@code shard} starts from or has ordered, or null. */
+  @Nullable ByteString findOrderHash(int shard, long height) {
+    if (height == lineage.getStartHeight(shard)) {
+      return startOrderHashes.get(shard);
+    }
+    return findPosition(shard, height) instanceof Position position
+            && position.entry.getShard() == shard
+        ? position.orderHash
+        : null;
   }
 
   /** Remembers a batch for the replay, and returns its digest. */
@@ -111,13 +138,13 @@ final class ObjectHistories implements ReferenceLog.Listener {
     return digest;
   }
 
-  long getHeight(int object) {
-    return positions.get(object).size();
+  long getHeight(int shard) {
+    return positions.get(shard).size();
   }
 
-  /** Returns the object's height when the active time was {@code activeTimeMs}. */
-  long findHeightAt(int object, long activeTimeMs) {
-    List<Position> history = positions.get(object);
+  /** Returns the shard's height when the active time was {@code activeTimeMs}. */
+  long findHeightAt(int shard, long activeTimeMs) {
+    List<Position> history = positions.get(shard);
     int height = history.size();
     while (height > 0 && history.get(height - 1).activeTimeMs > activeTimeMs) {
       height--;
@@ -125,10 +152,10 @@ final class ObjectHistories implements ReferenceLog.Listener {
     return height;
   }
 
-  @Nullable Position findPosition(int object, long height) {
-    return height < 1 || height > getHeight(object)
+  @Nullable Position findPosition(int shard, long height) {
+    return height < 1 || height > getHeight(shard)
         ? null
-        : positions.get(object).get((int) height - 1);
+        : positions.get(shard).get((int) height - 1);
   }
 
   /** Returns whether a replay of {@code entry} needs a stored batch. */
@@ -152,7 +179,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
     if (view == null) {
       throw new InvariantViolation(
           Invariant.VALID_VIEW,
-          "height %d of object %d names view %d, which is not in the history",
+          "height %d of shard %d names view %d, which is not in the history",
           entry.getHeight(),
           entry.getShard(),
           entry.getView());
@@ -164,17 +191,23 @@ final class ObjectHistories implements ReferenceLog.Listener {
    * Replays all that is ordered, and returns the request's result, or null if it has not executed.
    */
   @Nullable Result findResult(Request request) {
-    return replayObject(request.getObject()).findResult(MessageDigests.hashRequest(request));
+    return replayShard(lineage.getOwner(request.getObject()))
+        .findResult(MessageDigests.hashRequest(request));
+  }
+
+  /** Replays all that is ordered, and returns the results of the object's writes, in order. */
+  List<Result> listChanges(int object) {
+    return replayShard(lineage.getOwner(object)).getChanges(object);
   }
 
   /** Counts only the batches that have been replayed. */
-  int getFullBatchCount(int object) {
-    return replays.get(object).getFullBatchCount();
+  long countFullBatches() {
+    return replays.values().stream().mapToLong(SequentialReplay::getFullBatchCount).sum();
   }
 
-  SequentialReplay replayObject(int object) {
-    SequentialReplay replay = replays.get(object);
-    while (findPosition(object, replay.getHeight() + 1) instanceof Position next) {
+  private SequentialReplay replayShard(int shard) {
+    SequentialReplay replay = replays.computeIfAbsent(shard, this::createReplay);
+    while (findPosition(shard, replay.getHeight() + 1) instanceof Position next) {
       Batch batch =
           abandonedEntries.contains(next.entry)
               ? Batch.getDefaultInstance()
@@ -182,20 +215,53 @@ final class ObjectHistories implements ReferenceLog.Listener {
       if (batch == null) {
         throw new InvariantViolation(
             Invariant.DURABLE_BEFORE_VOTE,
-            "no correct host stored the batch at height %d of object %d",
+            "no correct host stored the batch at height %d of shard %d",
             next.entry.getHeight(),
             next.entry.getShard());
       }
-      replay.executeBatch(next.entry, batch);
+      replay.executeBatch(next.entry, batch, lineage.getObjectsAt(shard, next.entry.getHeight()));
     }
     return replay;
   }
 
-  private SequentialReplay createReplay(int object) {
+  private SequentialReplay createReplay(int shard) {
     return new SequentialReplay(
         cluster,
         service,
-        new ReferenceExecution(cluster, service, initialStates.apply(object), clientsByDigest));
+        new ReferenceExecution(
+            cluster,
+            service,
+            initialStates.apply(lineage.getInitialAncestor(shard)),
+            clientsByDigest));
+  }
+
+  /** The child inherits every entry that has bound its objects, and has ordered none yet. */
+  private void addChild(ShardSplit split) {
+    List<Position> parentHistory = positions.get(split.getParent());
+    long height = split.getHeight();
+    OrderHead head = state.getHead(split.getChild());
+    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
+        height <= parentHistory.size() && head.getHeight() == height,
+        "shard %d starts at height %d after a split at height %d of %d",
+        split.getChild(),
+        head.getHeight(),
+        height,
+        parentHistory.size());
+    parentHistory.stream().skip(height).forEach(position -> checkObjects(position.entry));
+    positions.add(new ArrayList<>(parentHistory.subList(0, (int) height)));
+    startOrderHashes.add(head.getOrderHash());
+  }
+
+  private void checkObjects(OrderEntry entry) {
+    BitSet objects = ShardLineage.decodeObjects(entry.getShard(), entry.getObjectRangesList());
+    BitSet expected = lineage.getObjectsAt(entry.getShard(), entry.getHeight());
+    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
+        objects.equals(expected),
+        "height %d of shard %d binds objects %s, expected %s",
+        entry.getHeight(),
+        entry.getShard(),
+        objects,
+        expected);
   }
 
   private void recordClients() {
@@ -270,7 +336,7 @@ final class ObjectHistories implements ReferenceLog.Listener {
         votingDomainsByDigest.getOrDefault(entry.getBatchDigest(), new BitSet()).cardinality();
     Invariant.ORDER_QUORUM.checkCondition(
         votingCount >= requiredCount || emptyBatchDigests.contains(entry.getBatchDigest()),
-        "height %d of object %d is ordered with the votes of %d domains, expected %d",
+        "height %d of shard %d is ordered with the votes of %d domains, expected %d",
         entry.getHeight(),
         entry.getShard(),
         votingCount,
@@ -278,38 +344,42 @@ final class ObjectHistories implements ReferenceLog.Listener {
   }
 
   private void appendEntry(OrderEntry entry, long activeTimeMs) {
-    int object = entry.getShard();
-    List<Position> history = positions.get(object);
-    ByteString previousHash =
-        history.isEmpty() ? cluster.computeInitialOrderHash(object) : history.getLast().orderHash;
+    int shard = entry.getShard();
+    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
+        shard < positions.size(), "shard %d orders an entry before its split has committed", shard);
+    List<Position> history = positions.get(shard);
+    ByteString previousHash = findOrderHash(shard, history.size());
     Invariant.ONE_BATCH_PER_HEIGHT.checkCondition(
         entry.getHeight() == history.size() + 1
             && entry.getPreviousOrderHash().equals(previousHash),
-        "height %d of object %d does not extend the order at height %d",
+        "height %d of shard %d does not extend the order at height %d",
         entry.getHeight(),
-        object,
+        shard,
         history.size());
+    checkObjects(entry);
     View view = getView(entry);
     Set<Long> voters = votersByDigest.getOrDefault(entry.getBatchDigest(), Set.of());
     long voteCount =
         view.getMembersList().stream().filter(m -> voters.contains(m.getReplicaId())).count();
     Invariant.ORDER_QUORUM.checkCondition(
         voteCount >= computeQuorum(view) || emptyBatchDigests.contains(entry.getBatchDigest()),
-        "height %d of object %d is ordered with %d votes of view %d, expected %d",
+        "height %d of shard %d is ordered with %d votes of view %d, expected %d",
         entry.getHeight(),
-        object,
+        shard,
         voteCount,
         view.getNumber(),
         computeQuorum(view));
     checkVotingDomains(entry);
-    if (findPosition(object, entry.getAbandonedHeight()) instanceof Position lost) {
+    if (findPosition(shard, entry.getAbandonedHeight()) instanceof Position lost) {
       abandonedEntries.add(lost.entry);
       if (entry.getAbandonsRange()) {
         history.stream()
             .skip(entry.getAbandonedHeight())
             .forEach(later -> abandonedEntries.add(later.entry));
       }
-      replays.set(object, createReplay(object));
+      replays
+          .keySet()
+          .removeIf(other -> lineage.haveSameHistory(shard, other, entry.getAbandonedHeight()));
     }
     history.add(new Position(entry, MessageDigests.hashOrderEntry(entry), activeTimeMs));
   }
