@@ -84,8 +84,8 @@ final class ExecutedObjects {
     assertThat(executed.results().getFirst().getStatus())
         .isEqualTo(ResultStatus.RESULT_STATUS_EXECUTED);
     states[object] = executed.state();
-    if (executed.changeBlock() != null && revision > 0) {
-      blocks.get(object).add(executed.changeBlock().block());
+    if (revision > 0) {
+      executed.changeBlocks().forEach(block -> blocks.get(object).add(block.block()));
     }
   }
 

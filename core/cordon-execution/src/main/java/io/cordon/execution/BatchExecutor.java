@@ -5,10 +5,10 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.api.Service;
+import io.cordon.execution.ShardBatch.OpenObject;
 import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.ClusterIdentity;
-import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
@@ -60,14 +60,14 @@ public final class BatchExecutor {
       ObjectState state, OrderEntry entry, Batch batch, ClientDirectory clients, Service service) {
     checkInvariant(
         clients.getConfigDigest().equals(entry.getConfigDigest()),
-        "height %d of object %d names another configuration",
+        "height %d of shard %d names another configuration",
         entry.getHeight(),
         entry.getShard());
     BatchRun run = new BatchRun(state, entry, clients, service);
     boolean callsService = !UnusedService.isSufficient(clients.getConfig().getService(), batch);
     if (callsService) {
-      run.applyRetention();
-      run.startRecording();
+      run.shard.startRequests(
+          ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()));
     }
     List<Result> results = new ArrayList<>(batch.getRequestsCount());
     // The log limits the sizes that votes name, so a larger batch must not add to the work or to a
@@ -78,11 +78,10 @@ public final class BatchExecutor {
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
     }
-    EncodedBlock changeBlock = run.finishRecording();
     ObjectState newState =
         callsService
-            ? run.state.commitWrites(Integer.toUnsignedLong(batch.getExtraPurgeUnits()))
-            : state;
+            ? run.shard.commitWrites(Integer.toUnsignedLong(batch.getExtraPurgeUnits()))
+            : run.shard.getStartState();
     MerkleTree resultsTree = MessageDigests.buildResultsTree(results);
     ResultHeader header =
         ResultHeader.newBuilder()
@@ -96,19 +95,25 @@ public final class BatchExecutor {
             .build();
     int[] clientIds = new int[results.size()];
     Arrays.setAll(clientIds, index -> batch.getRequests(index).getRequest().getClient());
+    int[] objects = new int[results.size()];
+    for (int index = 0; index < objects.length; index++) {
+      int object = batch.getRequests(index).getRequest().getObject();
+      objects[index] = run.shard.hasObject(object) ? object : Directories.NO_OBJECT;
+    }
     return new ExecutedBatch(
         newState,
         List.copyOf(results),
         resultsTree,
         header,
-        run.usedUnits + run.state.getUsedExtraPurgeUnits(),
-        run.state.getHorizonMs(),
+        run.usedUnits + run.shard.getUsedUnits(),
+        run.shard.getHorizonMs(),
         run.newRequestBytes,
         List.copyOf(run.repeats),
         List.copyOf(run.retainedResults),
         List.copyOf(run.failures),
-        changeBlock,
-        clientIds);
+        run.shard.getChangeBlocks(),
+        clientIds,
+        objects);
   }
 
   static Result.Builder setPosition(Result.Builder result, OrderEntry entry, int index) {
@@ -139,7 +144,7 @@ public final class BatchExecutor {
 
   /** The mutable part of one call of {@link #executeBatch}. */
   private final class BatchRun {
-    private final BatchState state;
+    private final ShardBatch shard;
     private final OrderEntry entry;
     private final ClientDirectory clients;
     private final Service service;
@@ -150,37 +155,17 @@ public final class BatchExecutor {
     private int stepBlockCount;
     private long usedUnits;
     private int newRequestBytes;
-    private @Nullable ChangeRecorder recorder;
 
     BatchRun(ObjectState startState, OrderEntry entry, ClientDirectory clients, Service service) {
-      this.state = new BatchState(startState, entry.getLogTimeMs());
+      this.shard = new ShardBatch(cluster, startState, entry, clients.getConfig());
       this.entry = entry;
       this.clients = clients;
       this.service = service;
     }
 
-    void applyRetention() {
-      usedUnits =
-          state.applyRetention(
-              ExpiryHorizon.findRetentionMs(service, clients.getConfig().getService()),
-              ExpiryHorizon.getMinHorizonMs(clients.getConfig()));
-    }
-
-    void startRecording() {
-      if (entry.getRecordsChanges()) {
-        recorder = new ChangeRecorder(state, cluster.getClusterId(), entry.getShard());
-        usedUnits += recorder.getUsedUnits();
-      }
-    }
-
-    @Nullable EncodedBlock finishRecording() {
-      return recorder == null
-          ? null
-          : recorder.finishBlock(entry, clients.getConfig().getService(), state.getHorizonMs());
-    }
-
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {
-      if (usedUnits + REQUEST_RESERVE_UNITS > ExecutionLimits.MAX_BATCH_UNITS
+      long reservedUnits = REQUEST_RESERVE_UNITS + shard.getReservedUnits();
+      if (usedUnits + shard.getUsedUnits() + reservedUnits > ExecutionLimits.MAX_BATCH_UNITS
           || lacksSteps(signedRequest.getRequest())) {
         return createRejection(ResultStatus.RESULT_STATUS_BATCH_FULL, index);
       }
@@ -194,6 +179,9 @@ public final class BatchExecutor {
         return createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index);
       }
       Request request = signedRequest.getRequest();
+      if (!shard.hasObject(request.getObject())) {
+        return createRejection(ResultStatus.RESULT_STATUS_WRONG_SHARD, index);
+      }
       long lifetimeMs = cluster.getParameters().getMaxRequestLifetimeMs();
       if (request.getDeadlineMs() > entry.getLogTimeMs() + lifetimeMs) {
         return createRejection(ResultStatus.RESULT_STATUS_DEADLINE_TOO_FAR, index);
@@ -211,14 +199,15 @@ public final class BatchExecutor {
     private Result.Builder executeOnce(SignedRequest signedRequest, Client caller, int index) {
       Request request = signedRequest.getRequest();
       KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
-      TrieReader.Lookup lookup = state.findEntry(key);
+      OpenObject object = shard.openObject(request.getObject());
+      TrieReader.Lookup lookup = object.state().findEntry(key);
       usedUnits += lookup.proofBytes() + TrieNode.PAGE_BYTES;
       long expiresAtMs = getResultExpiryMs(request);
       Entry stored = lookup.entry();
       if (stored.isVisible(entry.getLogTimeMs())) {
         if (expiresAtMs > stored.expiresAtMs()) {
           // Otherwise a replay of this copy could execute after the entry expires.
-          storeResult(request, key, new Entry(stored.value(), expiresAtMs));
+          storeResult(object, request, key, new Entry(stored.value(), expiresAtMs));
         }
         if (expiresAtMs != stored.expiresAtMs()
             && request.getDeadlineMs() >= entry.getLogTimeMs()) {
@@ -231,14 +220,14 @@ public final class BatchExecutor {
       }
       Result.Builder result =
           request.getReadsChangeHead()
-              ? readChangeHead(index)
-              : callService(request, caller, index);
+              ? readChangeHead(object.recorder(), index)
+              : callService(object, request, caller, index);
       newRequestBytes += signedRequest.getSerializedSize();
-      storeResult(request, key, createStoredResult(request, result));
+      storeResult(object, request, key, createStoredResult(request, result));
       return result;
     }
 
-    private Result.Builder readChangeHead(int index) {
+    private Result.Builder readChangeHead(@Nullable ChangeRecorder recorder, int index) {
       return recorder == null
           ? createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index)
           : setPosition(
@@ -249,15 +238,17 @@ public final class BatchExecutor {
               index);
     }
 
-    private Result.Builder callService(Request request, Client caller, int index) {
+    private Result.Builder callService(
+        OpenObject object, Request request, Client caller, int index) {
       ServiceCall call =
           new ServiceCall(
-              state,
-              entry,
+              object.state(),
+              request.getObject(),
+              entry.getLogTimeMs(),
               clients.getConfig().getService(),
               caller,
               cluster.getObjectCount(),
-              state.getHorizonMs());
+              object.state().getHorizonMs());
       Result.Builder result =
           setPosition(call.invokeService(service, request.getPayload()), entry, index);
       usedUnits += call.getUsedUnits();
@@ -266,14 +257,14 @@ public final class BatchExecutor {
         stepBlocksByClient.merge(request.getClient(), call.getStepBlockCount(), Integer::sum);
       }
       call.describeFailure().ifPresent(failures::add);
-      if (recorder != null) {
+      if (object.recorder() instanceof ChangeRecorder recorder) {
         recorder.recordCall(request, caller, result, call);
       }
       return result;
     }
 
-    private void storeResult(Request request, KeyHash key, Entry result) {
-      state.putEntry(key, result);
+    private void storeResult(OpenObject object, Request request, KeyHash key, Entry result) {
+      object.state().putEntry(key, result);
       if (request.getRetentionMs() != 0) {
         retainedResults.add(
             new ExecutedBatch.RetainedResult(

@@ -5,7 +5,9 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/** The state while a batch executes: its start state, and the writes of the requests so far. */
+/**
+ * An object's state while a batch executes: its start state, and the writes of the requests so far.
+ */
 final class BatchState {
   /**
    * A page that is not written is purged only this long after an entry's expiry. Under steady load
@@ -27,6 +29,7 @@ final class BatchState {
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private Map<KeyHash, Entry> parentWrites = Map.of();
   private long horizonMs;
+  private long usedPurgeUnits;
   private long usedExtraPurgeUnits;
   private boolean chargesProofs = true;
 
@@ -86,7 +89,7 @@ final class BatchState {
 
   /** The cost is that of the start state, whatever earlier requests of the batch did to the key. */
   TrieReader.Lookup findEntry(KeyHash key) {
-    TrieReader.Lookup stored = startState.reader.findEntry(startState.rootNode, key);
+    TrieReader.Lookup stored = startState.findEntry(key);
     Entry written = writes.getOrDefault(key, parentWrites.get(key));
     return new TrieReader.Lookup(
         written == null ? stored.entry() : written, chargesProofs ? stored.proofBytes() : 0);
@@ -98,22 +101,26 @@ final class BatchState {
   }
 
   ObjectState commitWrites() {
-    return commitWrites(/* extraPurgeUnits= */ 0);
+    return commitWrites(/* extraPurgeUnits= */ 0, ExecutionLimits.MAX_PURGE_UNITS);
   }
 
-  ObjectState commitWrites(long extraPurgeUnits) {
+  ObjectState commitWrites(long extraPurgeUnits, long maxPurgeUnits) {
     long baseUnits = MIN_PURGE_UNITS + (long) PURGE_UNITS_PER_WRITE * writes.size();
     long addedUnits =
         extraPurgeUnits == 0
             ? 0
             : extraPurgeUnits + EXTRA_PURGE_UNITS_PER_BYTE * countWrittenBytes();
-    long purgeUnits = Math.min(baseUnits + addedUnits, ExecutionLimits.MAX_PURGE_UNITS);
+    long purgeUnits = Math.min(baseUnits + addedUnits, maxPurgeUnits);
     TrieUpdate update =
         new TrieUpdate(startState.reader, writes, logTimeMs, horizonMs, PURGE_DELAY_MS, purgeUnits);
     ObjectState state = new ObjectState(update.updateRoot(startState.rootNode), startState.reader);
-    usedExtraPurgeUnits =
-        Math.clamp(purgeUnits - update.getRemainingPurgeUnits() - baseUnits, 0, addedUnits);
+    usedPurgeUnits = purgeUnits - update.getRemainingPurgeUnits();
+    usedExtraPurgeUnits = Math.clamp(usedPurgeUnits - baseUnits, 0, addedUnits);
     return state;
+  }
+
+  long getUsedPurgeUnits() {
+    return usedPurgeUnits;
   }
 
   long getUsedExtraPurgeUnits() {

@@ -3,13 +3,18 @@ package io.cordon.execution;
 import org.jspecify.annotations.Nullable;
 
 /** Divides its entries by the bit of the key hash whose index is the branch's depth. */
-final class Branch extends TrieNode {
+sealed class Branch extends TrieNode permits DirectoryNode {
   volatile @Nullable TrieNode left;
   volatile @Nullable TrieNode right;
 
   Branch(TrieNode left, TrieNode right) {
+    this(
+        StateHashes.computeHash(StateHashes.BRANCH_TAG, encodeSummaries(left, right)), left, right);
+  }
+
+  Branch(byte[] hash, TrieNode left, TrieNode right) {
     super(
-        StateHashes.computeHash(StateHashes.BRANCH_TAG, encodeSummaries(left, right)),
+        hash,
         /* hashOffset= */ 0,
         left.entryCount + right.entryCount,
         left.byteCount + right.byteCount,
@@ -20,6 +25,11 @@ final class Branch extends TrieNode {
 
   Branch(byte[] summaries, int hashOffset, long entryCount, long byteCount, long minExpiryMs) {
     super(summaries, hashOffset, entryCount, byteCount, minExpiryMs);
+  }
+
+  /** Returns a node for the same position. This node must have been loaded. */
+  TrieNode replaceChildren(TrieNode newLeft, TrieNode newRight) {
+    return new Branch(newLeft, newRight);
   }
 
   @Nullable TrieNode getChild(boolean isRight) {

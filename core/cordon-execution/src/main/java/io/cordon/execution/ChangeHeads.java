@@ -22,7 +22,8 @@ public final class ChangeHeads {
    * state}.
    */
   public static ChangeHead readHead(ObjectState state, ByteString clusterId, int object) {
-    return new ChangeRecorder(new BatchState(state, /* logTimeMs= */ 0), clusterId, object)
+    return new ChangeRecorder(
+            new BatchState(state.getObjectState(object), /* logTimeMs= */ 0), clusterId, object)
         .getStartHead();
   }
 }

@@ -27,6 +27,7 @@ final class ChangeRecorder {
   private static final int MAX_HEAD_BYTES = 512;
 
   private final BatchState state;
+  private final int object;
   private final ChangeHead startHead;
   private final boolean headStored;
   private final long usedUnits;
@@ -35,6 +36,7 @@ final class ChangeRecorder {
 
   ChangeRecorder(BatchState state, ByteString clusterId, int object) {
     this.state = state;
+    this.object = object;
     TrieReader.Lookup lookup = state.findEntry(ChangeHeads.KEY);
     usedUnits = (long) lookup.proofBytes() + TrieNode.PAGE_BYTES;
     ChangeHead stored = decodeHead(lookup.entry());
@@ -81,7 +83,7 @@ final class ChangeRecorder {
     }
     ChangeBlock block =
         ChangeChains.startBlock(startHead, entry.getLogTimeMs())
-            .setObject(entry.getShard())
+            .setObject(object)
             .setHeight(entry.getHeight())
             .addAllChanges(changes)
             .setService(service)

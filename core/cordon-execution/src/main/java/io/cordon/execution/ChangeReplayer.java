@@ -107,7 +107,6 @@ public final class ChangeReplayer {
     BatchState overlay = pending.createOverlay();
     OrderEntry entry =
         OrderEntry.newBuilder()
-            .setShard(object)
             .setHeight(block.getHeight())
             .setLogTimeMs(block.getLogTimeMs())
             .build();
@@ -125,7 +124,8 @@ public final class ChangeReplayer {
       ServiceCall call =
           new ServiceCall(
               overlay,
-              entry,
+              object,
+              block.getLogTimeMs(),
               block.getService(),
               caller,
               cluster.getObjectCount(),

@@ -6,7 +6,6 @@ import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of one height.
@@ -14,13 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param results one for each request of the batch, in order
  * @param resultsTree gives the paths from the results to the header's results root
  * @param usedUnits the work done, as {@link ExecutionLimits} measures it
- * @param horizonMs the {@link ExpiryHorizon} of the batch
+ * @param horizonMs the {@link ExpiryHorizon} of the batch, which an object's own can exceed
  * @param newRequestBytes the size of the signed requests that called the service
  * @param repeats the unexpired requests whose id has also been signed with another expiry
  * @param retainedResults the results that requests with a retention have stored or extended
  * @param failures the class and location of each exception of the service, for this host's log
- * @param changeBlock the requests that wrote, or null if there is none
+ * @param changeBlocks the requests that wrote, in one block for each object, by ascending object
  * @param clientIds the client of each request
+ * @param objects the object of each request, or -1 if the shard does not have it
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record ExecutedBatch(
@@ -34,8 +34,9 @@ public record ExecutedBatch(
     List<Request> repeats,
     List<RetainedResult> retainedResults,
     List<String> failures,
-    @Nullable EncodedBlock changeBlock,
-    int[] clientIds) {
+    List<EncodedBlock> changeBlocks,
+    int[] clientIds,
+    int[] objects) {
   /** An entry of the deduplication table, which does not itself name its client. */
   public record RetainedResult(int client, int byteCount, long expiresAtMs) {}
 
@@ -52,7 +53,8 @@ public record ExecutedBatch(
         repeats,
         retainedResults,
         failures,
-        changeBlock,
-        clientIds);
+        changeBlocks,
+        clientIds,
+        objects);
   }
 }

@@ -14,6 +14,9 @@ import java.util.List;
  * <p>The first byte is the child count, 0 for a page. A page continues with its entries. A group
  * continues with one slot byte for each child and then their summaries, from left to right. A slot
  * is a 1 bit followed by the path from the group's top branch to the child.
+ *
+ * <p>A group of a directory has {@link #DIRECTORY_FLAG} in its first byte. It ends with the {@link
+ * ResultTotals} of each child, and the directory's slot (2 bytes) of its top branch.
  */
 public final class NodeRecord {
   /** See journal/page-store.md for the other values that were measured. */
@@ -23,6 +26,8 @@ public final class NodeRecord {
   public static final int CHILD_BYTES = 1 + TrieNode.SUMMARY_BYTES;
 
   static final int TOP_SLOT = 1;
+
+  private static final int DIRECTORY_FLAG = 0x40;
 
   private final byte[] bytes;
 
@@ -48,6 +53,19 @@ public final class NodeRecord {
     return group;
   }
 
+  static NodeRecord encodeDirectoryGroup(
+      byte[] slots, List<TrieNode> children, List<ResultTotals> results, int directorySlot) {
+    byte[] summaries = encodeGroup(slots, children).bytes;
+    int slotOffset = summaries.length + results.size() * ResultTotals.BYTES;
+    byte[] bytes = Arrays.copyOf(summaries, slotOffset + Character.BYTES);
+    bytes[0] |= DIRECTORY_FLAG;
+    for (int index = 0; index < results.size(); index++) {
+      results.get(index).writeTotals(bytes, summaries.length + index * ResultTotals.BYTES);
+    }
+    ByteBuffer.wrap(bytes).putChar(slotOffset, (char) directorySlot);
+    return new NodeRecord(bytes);
+  }
+
   /** Returns whether {@code node}, at {@code depth}, is the top node of a record. */
   static boolean startsRecord(TrieNode node, int depth) {
     return node instanceof Page || depth % GROUP_LEVELS == 0;
@@ -59,7 +77,7 @@ public final class NodeRecord {
   }
 
   public int getChildCount() {
-    return bytes[0];
+    return bytes[0] & ~DIRECTORY_FLAG;
   }
 
   public ByteString getChildHash(int index) {
@@ -98,7 +116,7 @@ public final class NodeRecord {
    * {@code depth} on the path to {@code target}.
    */
   public int findChildAbove(int depth, NodePosition target) {
-    int slot = computeSlot(target.path, depth, Math.min(target.depth, depth + GROUP_LEVELS));
+    int slot = computeSlot(target, depth, Math.min(target.depth, depth + GROUP_LEVELS));
     int index = -1;
     for (; index < 0 && slot > TOP_SLOT; slot >>= 1) {
       index = findSlot(slot);
@@ -119,6 +137,10 @@ public final class NodeRecord {
 
   /** Returns a new loaded node, whose hash the caller compares. Damage can cause any exception. */
   TrieNode decodeNode() {
+    if ((bytes[0] & DIRECTORY_FLAG) != 0) {
+      int directorySlot = BigEndian.readChar(bytes, getTotalsOffset(getChildCount()));
+      return decodeDirectorySlot(TOP_SLOT, directorySlot).node();
+    }
     return getChildCount() == 0
         ? Page.wrapEntries(Arrays.copyOfRange(bytes, 1, bytes.length))
         : decodeSlot(TOP_SLOT);
@@ -129,13 +151,35 @@ public final class NodeRecord {
     if (index >= 0) {
       return TrieNode.readSummary(bytes, getSummaryOffset(index));
     }
-    if (slot >= TOP_SLOT << GROUP_LEVELS) {
-      throw new IllegalArgumentException("the group has no child at or above slot " + slot);
-    }
+    checkBranchSlot(slot);
     return new Branch(decodeSlot(2 * slot), decodeSlot(2 * slot + 1));
   }
 
-  private static int computeSlot(KeyHash path, int startDepth, int endDepth) {
+  private DirectoryNode.Child decodeDirectorySlot(int slot, int directorySlot) {
+    int index = findSlot(slot);
+    if (index >= 0) {
+      return new DirectoryNode.Child(
+          DirectoryNode.readSummary(directorySlot, bytes, getSummaryOffset(index)),
+          ResultTotals.readTotals(bytes, getTotalsOffset(index)));
+    }
+    checkBranchSlot(slot);
+    return DirectoryNode.joinChildren(
+        directorySlot,
+        decodeDirectorySlot(2 * slot, 2 * directorySlot),
+        decodeDirectorySlot(2 * slot + 1, 2 * directorySlot + 1));
+  }
+
+  private static void checkBranchSlot(int slot) {
+    if (slot >= TOP_SLOT << GROUP_LEVELS) {
+      throw new IllegalArgumentException("the group has no child at or above slot " + slot);
+    }
+  }
+
+  private int getTotalsOffset(int index) {
+    return getSummaryOffset(getChildCount()) + index * ResultTotals.BYTES;
+  }
+
+  private static int computeSlot(NodePosition path, int startDepth, int endDepth) {
     int slot = TOP_SLOT;
     for (int depth = startDepth; depth < endDepth; depth++) {
       slot = 2 * slot + (path.isBitSet(depth) ? 1 : 0);

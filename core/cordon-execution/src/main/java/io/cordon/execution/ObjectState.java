@@ -4,6 +4,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Request;
 import java.util.Collection;
 import java.util.NavigableMap;
@@ -13,9 +14,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of an object's data and deduplication table. It is immutable, so a reference is a
- * snapshot that any thread can read, and it shares unchanged pages with other versions. States with
- * the same entries have the same root.
+ * One version of an object's data and deduplication table, or of a shard's directory of objects. It
+ * is immutable, so a reference is a snapshot that any thread can read, and it shares unchanged
+ * pages with other versions. States with the same entries have the same root.
  *
  * <p>A state that derives from {@link StoredStates} reads its store on demand. Lookups, exports and
  * execution can then block, and throw {@link StateReadException}. The root and the sizes never do.
@@ -67,6 +68,47 @@ public final class ObjectState {
   /** Accepts empty bytes for the empty state, as the genesis file and checkpoints write it. */
   public boolean hasRoot(ByteString root) {
     return root.isEmpty() ? rootNode.entryCount == 0 : root.equals(getRoot());
+  }
+
+  /** Returns whether this is a shard's state with a directory. The empty state has none. */
+  public boolean hasDirectory() {
+    return rootNode instanceof DirectoryNode;
+  }
+
+  /** The empty state has both layouts. */
+  boolean hasLayout(boolean hasDirectory) {
+    return rootNode.entryCount == 0 || hasDirectory() == hasDirectory;
+  }
+
+  /**
+   * Returns the state of one object of this directory, which is empty if the directory lacks it. A
+   * state without a directory returns itself. It can read the store, and is readable as long as
+   * this state is.
+   */
+  public ObjectState getObjectState(int object) {
+    if (!hasDirectory()) {
+      return this;
+    }
+    Objects.checkIndex(object, Limits.MAX_OBJECTS);
+    return new ObjectState(
+        Directories.findObject(reader, rootNode, object), reader.selectObject(object));
+  }
+
+  /** Returns the input of {@link ObjectDirectory#verifyDirectory}. */
+  public ByteString exportDirectory() {
+    checkInvariant(hasLayout(/* hasDirectory= */ true), "an object's state has no directory");
+    return TrieCodec.encodeTrie(
+        getRootSubtree(), (subtree, _) -> subtree.node instanceof DirectoryNode);
+  }
+
+  DirectoryNode.Child toDirectoryChild() {
+    checkInvariant(!hasDirectory(), "a directory cannot be an object's state");
+    return new DirectoryNode.Child(rootNode, ResultTotals.measureObject(reader, rootNode));
+  }
+
+  ObjectState replaceObjects(NavigableMap<Integer, DirectoryNode.Child> replacements) {
+    replacements.keySet().forEach(object -> Objects.checkIndex(object, Limits.MAX_OBJECTS));
+    return new ObjectState(Directories.replaceObjects(reader, rootNode, replacements), reader);
   }
 
   /** Includes expired entries that are not purged yet. */
@@ -126,17 +168,32 @@ public final class ObjectState {
         : TrieNode.MEMORY_BYTES + (node instanceof Page && node.isLoaded() ? node.byteCount : 0);
   }
 
-  /** Returns the size of the deduplication table, or 0 if the whole state is one page. */
+  /** Returns the size of the deduplication tables, or 0 if the whole state is one page. */
   public long getStoredResultBytes() {
+    return getResultTotals().byteCount();
+  }
+
+  private ResultTotals getResultTotals() {
+    if (rootNode instanceof DirectoryNode directory) {
+      return directory.getResults();
+    }
     return rootNode instanceof Branch root && root.right instanceof TrieNode results
-        ? results.byteCount
-        : 0;
+        ? new ResultTotals(results.byteCount, results.minExpiryMs)
+        : ResultTotals.NONE;
   }
 
   /** Returns the expiry of the stored result of {@code request}, or {@code Long.MIN_VALUE}. */
   public long findResultExpiryMs(Request request) {
     KeyHash key = KeyHash.hashRequestKey(request.getClient(), request.getRequestId());
-    return reader.findEntry(rootNode, key).entry().expiresAtMs();
+    int object = request.getObject();
+    return object >= 0 && object < Limits.MAX_OBJECTS
+        ? getObjectState(object).findEntry(key).entry().expiresAtMs()
+        : Long.MIN_VALUE;
+  }
+
+  TrieReader.Lookup findEntry(KeyHash key) {
+    checkInvariant(!hasDirectory(), "a key is looked up in an object's state");
+    return reader.findEntry(rootNode, key);
   }
 
   /**
@@ -145,7 +202,8 @@ public final class ObjectState {
    */
   public boolean hasPurgeableEntries(long horizonMs, long minBytes) {
     return rootNode instanceof Branch root
-        && estimateExpiredBytes(root.left, horizonMs - BatchState.PURGE_DELAY_MS, minBytes)
+        && estimateExpiredBytes(
+                hasDirectory() ? root : root.left, horizonMs - BatchState.PURGE_DELAY_MS, minBytes)
             >= minBytes;
   }
 
@@ -163,9 +221,7 @@ public final class ObjectState {
 
   /** Returns whether a batch at {@code logTimeMs} would find a stored result to purge. */
   public boolean hasPurgeableResult(long logTimeMs) {
-    return rootNode instanceof Branch root
-        && root.right instanceof TrieNode results
-        && results.minExpiryMs < logTimeMs - BatchState.PURGE_DELAY_MS;
+    return getResultTotals().minExpiryMs() < logTimeMs - BatchState.PURGE_DELAY_MS;
   }
 
   /**
@@ -173,7 +229,7 @@ public final class ObjectState {
    * logTimeMs}.
    */
   public Optional<byte[]> findValue(byte[] key, long logTimeMs) {
-    Entry entry = reader.findEntry(rootNode, KeyHash.hashServiceKey(key)).entry();
+    Entry entry = findEntry(KeyHash.hashServiceKey(key)).entry();
     return entry.isVisible(logTimeMs) ? Optional.of(entry.value()) : Optional.empty();
   }
 
@@ -224,7 +280,7 @@ public final class ObjectState {
   public boolean hasSubtree(NodePosition position) {
     TrieNode node = rootNode;
     for (int depth = 0; depth < position.depth; depth++) {
-      node = node instanceof Branch branch ? branch.getChild(position.path.isBitSet(depth)) : null;
+      node = node instanceof Branch branch ? branch.getChild(position.isBitSet(depth)) : null;
     }
     return node != null && node.isLoaded() && hasBranches(node, EXPORTED_LEVELS);
   }

@@ -3,7 +3,6 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.protocol.proto.Client;
-import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.Optional;
@@ -44,13 +43,12 @@ public final class OfflineObject {
 
   /** Returns the status and payload. A request that fails changes nothing. */
   public Result executeCall(Service service, Call call) {
-    OrderEntry entry =
-        OrderEntry.newBuilder().setShard(call.object()).setLogTimeMs(call.logTimeMs()).build();
     long retentionMs = ExpiryHorizon.findRetentionMs(service, call.version()).orElse(0);
     ServiceCall serviceCall =
         new ServiceCall(
             pending,
-            entry,
+            call.object(),
+            call.logTimeMs(),
             call.version(),
             call.caller(),
             call.objectCount(),

@@ -68,11 +68,12 @@ public final class ProofStream {
     Node right = recordChild(recorder, children.right(), use, /* isRight= */ true);
     long minUsedHeight =
         Math.min(usedHeight, Math.min(left.minUsedHeight(), right.minUsedHeight()));
-    return new Node(subtree.node, usedHeight, minUsedHeight, null, left, right);
+    byte[] totals = subtree.node instanceof DirectoryNode ? subtree.readTotals() : null;
+    return new Node(subtree.node, usedHeight, minUsedHeight, totals, left, right);
   }
 
   private Node recordChild(ProofRecorder recorder, Subtree child, Use parent, boolean isRight) {
-    if (!recorder.hasOpened(child.node)) {
+    if (!recorder.hasOpened(child)) {
       return new Node(child.node, 0, Long.MAX_VALUE, null, null, null);
     }
     Use use = getOrCreateUse(isRight ? parent.right : parent.left);

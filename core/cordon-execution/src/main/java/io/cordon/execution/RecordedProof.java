@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordedProof {
   /**
-   * A page has {@code entries} and a branch has children only if the execution opened it.
+   * A page has {@code entries} and a branch has children only if the execution opened it. An opened
+   * {@link DirectoryNode} has its totals as {@code entries}.
    *
    * @param usedHeight 0 if no recorded height used the node
    * @param minUsedHeight the minimum over the opened nodes of the subtree
@@ -77,14 +78,13 @@ public final class RecordedProof {
     } else if (node.isOpened() ? node.minUsedHeight >= baseHeight : isParentKept) {
       marker = TrieCodec.KEPT_MARKER;
     } else if (node.isOpened()) {
-      marker = node.entries != null ? TrieCodec.PAGE_MARKER : TrieCodec.BRANCH_MARKER;
+      marker = TrieCodec.getOpenedMarker(node.summary);
     } else {
       marker = TrieCodec.STUB_MARKER;
     }
-    items.add(
-        new TrieCodec.Item(
-            marker, node.summary, marker == TrieCodec.PAGE_MARKER ? node.entries : null));
-    if (marker == TrieCodec.BRANCH_MARKER) {
+    boolean isExpanded = marker == TrieCodec.getOpenedMarker(node.summary);
+    items.add(new TrieCodec.Item(marker, node.summary, isExpanded ? node.entries : null));
+    if (isExpanded) {
       collectItems(node.left, node.usedHeight >= baseHeight, baseHeight, items);
       collectItems(node.right, node.usedHeight >= baseHeight, baseHeight, items);
     }

@@ -5,7 +5,6 @@ import io.cordon.api.BudgetExceededException;
 import io.cordon.api.Service;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
-import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.Role;
@@ -39,7 +38,8 @@ final class ServiceCall implements BudgetedContext {
   }
 
   private final BatchState state;
-  private final OrderEntry orderEntry;
+  private final int object;
+  private final long logTimeMs;
   private final ServiceVersion version;
   private final Client caller;
   private final int objectCount;
@@ -56,13 +56,15 @@ final class ServiceCall implements BudgetedContext {
 
   ServiceCall(
       BatchState state,
-      OrderEntry orderEntry,
+      int object,
+      long logTimeMs,
       ServiceVersion version,
       Client caller,
       int objectCount,
       long horizonMs) {
     this.state = state;
-    this.orderEntry = orderEntry;
+    this.object = object;
+    this.logTimeMs = logTimeMs;
     this.version = version;
     this.caller = caller;
     this.objectCount = objectCount;
@@ -241,12 +243,12 @@ final class ServiceCall implements BudgetedContext {
 
   @Override
   public long getLogTimeMs() {
-    return orderEntry.getLogTimeMs();
+    return logTimeMs;
   }
 
   @Override
   public int getObjectIndex() {
-    return orderEntry.getShard();
+    return object;
   }
 
   @Override

@@ -43,14 +43,16 @@ public final class StateAssembler {
     return new ObjectState(Objects.requireNonNull(rootNode), TrieReader.UNRECORDED);
   }
 
-  private static TrieNode mergeNodes(TrieNode first, TrieNode second) {
+  /** Returns an equal node that has what either has loaded. */
+  static TrieNode mergeNodes(TrieNode first, TrieNode second) {
     if (first instanceof Branch a
         && a.left instanceof TrieNode firstLeft
         && a.right instanceof TrieNode firstRight
         && second instanceof Branch b
         && b.left instanceof TrieNode secondLeft
         && b.right instanceof TrieNode secondRight) {
-      return new Branch(mergeNodes(firstLeft, secondLeft), mergeNodes(firstRight, secondRight));
+      return a.replaceChildren(
+          mergeNodes(firstLeft, secondLeft), mergeNodes(firstRight, secondRight));
     }
     return first.isLoaded() ? first : second;
   }

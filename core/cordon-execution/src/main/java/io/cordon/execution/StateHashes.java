@@ -10,6 +10,7 @@ final class StateHashes {
   static final byte SERVICE_KEY_TAG = 2;
   static final byte REQUEST_KEY_TAG = 3;
   static final byte PAYLOAD_TAG = 4;
+  static final byte DIRECTORY_TAG = 5;
 
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(Digests::createSha256);

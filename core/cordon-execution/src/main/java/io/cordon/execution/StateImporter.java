@@ -106,10 +106,9 @@ public final class StateImporter {
       return node;
     }
     if (node instanceof Branch branch && branch.isLoaded()) {
-      Subtree.Children children =
-          local != null && local.node instanceof Branch ? local.readChildren() : null;
-      Branch combined =
-          new Branch(
+      Subtree.Children children = readLocalChildren(branch, local);
+      TrieNode combined =
+          branch.replaceChildren(
               combineCompleteNodes(
                   branch.left,
                   position.getChild(/* isRight= */ false),
@@ -119,7 +118,8 @@ public final class StateImporter {
                   position.getChild(/* isRight= */ true),
                   children == null ? null : children.right()));
       // A smaller branch would not be canonical, and has no staged subtree.
-      if (!TrieNode.fitsPage(combined.entryCount, combined.byteCount)) {
+      if (branch instanceof DirectoryNode
+          || !TrieNode.fitsPage(combined.entryCount, combined.byteCount)) {
         return combined;
       }
     }
@@ -186,8 +186,7 @@ public final class StateImporter {
   private boolean mergeChildren(
       Branch branch, Branch part, NodePosition position, @Nullable Subtree local)
       throws IOException {
-    Subtree.Children localChildren =
-        local != null && local.node instanceof Branch ? local.readChildren() : null;
+    Subtree.Children localChildren = readLocalChildren(branch, local);
     boolean isComplete = true;
     for (boolean isRight : new boolean[] {false, true}) {
       isComplete &=
@@ -202,6 +201,14 @@ public final class StateImporter {
       completePositions.remove(position.getChild(/* isRight= */ true));
     }
     return isComplete;
+  }
+
+  /** A local state of the other layout has nothing to share. */
+  private static Subtree.@Nullable Children readLocalChildren(
+      Branch branch, @Nullable Subtree local) {
+    return local != null && local.node.getClass() == branch.getClass()
+        ? local.readChildren()
+        : null;
   }
 
   private @Nullable Subtree openLocalRoot() {

@@ -12,23 +12,34 @@ public record StateSizes(long totalBytes, long storedResultBytes) {
   private static final int BYTE_COUNT_OFFSET = Digests.DIGEST_BYTES + Long.BYTES;
 
   public static ByteString createProof(ObjectState state) {
-    return state.rootNode instanceof Branch root
-            && root.left instanceof TrieNode left
-            && root.right instanceof TrieNode right
-        ? ByteString.copyFrom(Branch.encodeSummaries(left, right))
-        : ByteString.EMPTY;
+    if (!(state.rootNode instanceof Branch root
+        && root.left instanceof TrieNode left
+        && root.right instanceof TrieNode right)) {
+      return ByteString.EMPTY;
+    }
+    return ByteString.copyFrom(
+        root instanceof DirectoryNode directory && directory.totals instanceof byte[] totals
+            ? DirectoryNode.encodeContent(directory.slot, left, right, totals)
+            : Branch.encodeSummaries(left, right));
   }
 
   /** Returns the sizes that the untrusted {@code proof} shows for {@code root}, or null. */
   public static @Nullable StateSizes verifyProof(ByteString root, ByteString proof) {
     byte[] summaries = proof.toByteArray();
-    if (summaries.length != 2 * TrieNode.SUMMARY_BYTES
-        || !Arrays.equals(
-            StateHashes.computeHash(StateHashes.BRANCH_TAG, summaries), root.toByteArray())) {
+    boolean isDirectory = summaries.length == DirectoryNode.CONTENT_BYTES;
+    byte tag = isDirectory ? StateHashes.DIRECTORY_TAG : StateHashes.BRANCH_TAG;
+    if ((!isDirectory && summaries.length != 2 * TrieNode.SUMMARY_BYTES)
+        || !Arrays.equals(StateHashes.computeHash(tag, summaries), root.toByteArray())) {
       return null;
     }
-    long resultBytes = BigEndian.readLong(summaries, TrieNode.SUMMARY_BYTES + BYTE_COUNT_OFFSET);
+    long rightBytes = BigEndian.readLong(summaries, TrieNode.SUMMARY_BYTES + BYTE_COUNT_OFFSET);
+    int totalsOffset = 2 * TrieNode.SUMMARY_BYTES;
+    long resultBytes =
+        isDirectory
+            ? ResultTotals.readTotals(summaries, totalsOffset).byteCount()
+                + ResultTotals.readTotals(summaries, totalsOffset + ResultTotals.BYTES).byteCount()
+            : rightBytes;
     return new StateSizes(
-        BigEndian.readLong(summaries, BYTE_COUNT_OFFSET) + resultBytes, resultBytes);
+        BigEndian.readLong(summaries, BYTE_COUNT_OFFSET) + rightBytes, resultBytes);
   }
 }

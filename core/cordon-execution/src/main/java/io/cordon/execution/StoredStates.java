@@ -51,11 +51,13 @@ public final class StoredStates {
    */
   public synchronized ObjectState writeState(ObjectState state) throws IOException {
     store.writeVersion(state.getRootSubtree());
-    if (state.reader.store != this) {
+    if (state.reader.store != this || state.reader.object != Directories.NO_OBJECT) {
       return openState(state.getRoot());
     }
     removeReplacedNodes(lastWrittenRoot, state.rootNode);
-    updateHotness(state.rootNode, addWrittenNodes(state.rootNode, 0));
+    updateHotness(
+        state.rootNode,
+        addWrittenNodes(state.rootNode, getRootDepth(state.rootNode), /* isRoot= */ true));
     lastWrittenRoot = state.rootNode;
     return state;
   }
@@ -65,10 +67,13 @@ public final class StoredStates {
     return failedReadCount.get();
   }
 
-  /** Loads {@code node}, and returns a copy whose content no eviction removes. */
-  TrieNode loadNode(TrieNode node, NodePosition position) {
+  /**
+   * Loads {@code node}, which is at {@code depth} of its object or of the directory, and returns a
+   * copy whose content no eviction removes.
+   */
+  TrieNode loadNode(TrieNode node, NodePosition position, int depth) {
     TrieNode loadedCopy = readNode(position, node.getHash());
-    cache.loadNode(node, loadedCopy, position.depth, hot);
+    cache.loadNode(node, loadedCopy, depth, hot);
     return loadedCopy;
   }
 
@@ -96,17 +101,23 @@ public final class StoredStates {
     }
   }
 
+  /** The cache counts depths from an object's root. */
+  private static int getRootDepth(TrieNode root) {
+    return root instanceof DirectoryNode ? -DirectoryNode.LEVELS : 0;
+  }
+
   /** Returns the number of added nodes. */
-  private int addWrittenNodes(@Nullable TrieNode node, int depth) {
+  private int addWrittenNodes(@Nullable TrieNode node, int depth, boolean isRoot) {
     if (node == null || node.entryCount == 0 || node.isStored()) {
       return 0;
     }
     int nodeCount = 1;
     if (node instanceof Branch branch) {
       nodeCount +=
-          addWrittenNodes(branch.left, depth + 1) + addWrittenNodes(branch.right, depth + 1);
+          addWrittenNodes(branch.left, depth + 1, /* isRoot= */ false)
+              + addWrittenNodes(branch.right, depth + 1, /* isRoot= */ false);
     }
-    if (depth > 0 && NodeRecord.startsRecord(node, depth)) {
+    if (!isRoot && NodeRecord.startsRecord(node, depth)) {
       cache.addNode(node, depth, hot);
     }
     return nodeCount;
@@ -121,7 +132,7 @@ public final class StoredStates {
     boolean wasHot = hot;
     hot = cache.isHot(root.byteCount, wasHot ? 2 * writeShare : writeShare);
     if (wasHot && !hot) {
-      removeLowerNodes(root, 0);
+      removeLowerNodes(root, getRootDepth(root));
     }
   }
 

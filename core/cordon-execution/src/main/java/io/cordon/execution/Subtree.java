@@ -23,7 +23,33 @@ public final class Subtree {
         Children top = readChildren();
         collectChildren(top.left.node, position.depth + 1, 2 * NodeRecord.TOP_SLOT);
         collectChildren(top.right.node, position.depth + 1, 2 * NodeRecord.TOP_SLOT + 1);
-        nodeRecord = NodeRecord.encodeGroup(slots, children);
+        nodeRecord =
+            node instanceof DirectoryNode directory
+                ? NodeRecord.encodeDirectoryGroup(slots, children, listResults(top), directory.slot)
+                : NodeRecord.encodeGroup(slots, children);
+      }
+    }
+
+    private List<ResultTotals> listResults(Children top) {
+      List<ResultTotals> results = new ArrayList<>();
+      byte[] totals = readTotals();
+      collectResults(top.left.node, ResultTotals.readTotals(totals, 0), results);
+      collectResults(top.right.node, ResultTotals.readTotals(totals, ResultTotals.BYTES), results);
+      return results;
+    }
+
+    private void collectResults(
+        TrieNode descendant, ResultTotals totals, List<ResultTotals> output) {
+      if (descendant instanceof DirectoryNode inner
+          && !NodeRecord.startsRecord(inner, DirectoryNode.getDepth(inner.slot))) {
+        for (boolean isRight : new boolean[] {false, true}) {
+          collectResults(
+              Objects.requireNonNull(inner.getChild(isRight)),
+              inner.getChildResults(isRight),
+              output);
+        }
+      } else {
+        output.add(totals);
       }
     }
 
@@ -89,6 +115,13 @@ public final class Subtree {
     return ((Page) node).bytes instanceof byte[] bytes ? bytes : readCopy().readEntries();
   }
 
+  /** The node must be a {@link DirectoryNode}. */
+  byte[] readTotals() {
+    return ((DirectoryNode) node).totals instanceof byte[] totals
+        ? totals
+        : readCopy().readTotals();
+  }
+
   /** The node must be a branch. */
   Children readChildren() {
     Branch branch = (Branch) node;
@@ -100,6 +133,6 @@ public final class Subtree {
   }
 
   private Subtree readCopy() {
-    return new Subtree(reader.requireStore().readNode(position, getHash()), position, reader);
+    return new Subtree(reader.readCopy(position, getHash()), position, reader);
   }
 }

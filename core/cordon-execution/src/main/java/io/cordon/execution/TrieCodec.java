@@ -20,6 +20,7 @@ final class TrieCodec {
   static final byte BRANCH_MARKER = 2;
   static final byte STUB_MARKER = 3;
   static final byte KEPT_MARKER = 4;
+  static final byte DIRECTORY_MARKER = 5;
 
   /** A branch can take two encoded bytes, so the size alone does not bound memory and hashing. */
   private static final int MAX_BRANCHES = 1 << 18;
@@ -49,6 +50,14 @@ final class TrieCodec {
 
   private TrieCodec(ByteBuffer input) {
     this.input = input;
+  }
+
+  static byte getOpenedMarker(TrieNode node) {
+    return switch (node) {
+      case Page _ -> PAGE_MARKER;
+      case DirectoryNode _ -> DIRECTORY_MARKER;
+      case Branch _ -> BRANCH_MARKER;
+    };
   }
 
   /** The root is always expanded, because no parent authenticates its totals. */
@@ -91,7 +100,11 @@ final class TrieCodec {
         throw new InvalidMessageException(
             "state format version is %d, expected %d", version, FORMAT_VERSION);
       }
-      TrieNode root = new TrieCodec(input).decodeNode(0, keptRoot);
+      TrieCodec codec = new TrieCodec(input);
+      TrieNode root =
+          input.duplicate().get() == DIRECTORY_MARKER
+              ? codec.decodeSlot(DirectoryNode.ROOT_SLOT, keptRoot)
+              : codec.decodeNode(0, keptRoot);
       if (!root.isLoaded() || input.hasRemaining()) {
         throw new InvalidMessageException("state encoding omits the root or has trailing bytes");
       }
@@ -111,7 +124,8 @@ final class TrieCodec {
     } else if (node instanceof Page) {
       items.add(new Item(PAGE_MARKER, node, subtree.readEntries()));
     } else {
-      items.add(new Item(BRANCH_MARKER, node, null));
+      byte[] totals = node instanceof DirectoryNode ? subtree.readTotals() : null;
+      items.add(new Item(getOpenedMarker(node), node, totals));
       Subtree.Children children = subtree.readChildren();
       collectItems(children.left(), offset, selection, items);
       collectItems(children.right(), offset + children.left().node.byteCount, selection, items);
@@ -127,9 +141,59 @@ final class TrieCodec {
       case EMPTY_MARKER -> Page.EMPTY;
       case PAGE_MARKER -> decodePage(depth);
       case BRANCH_MARKER -> decodeBranch(depth, kept instanceof Branch branch ? branch : null);
-      case STUB_MARKER -> decodeStub(kept);
+      case STUB_MARKER -> decodeStub(DirectoryNode.FIRST_OBJECT_SLOT, kept);
       default -> throw new InvalidMessageException("state node marker %d is unknown", marker);
     };
+  }
+
+  /** Decodes the node at {@code slot} of a directory. */
+  private TrieNode decodeSlot(int slot, @Nullable TrieNode kept) throws InvalidMessageException {
+    if (slot >= DirectoryNode.FIRST_OBJECT_SLOT) {
+      return decodeNode(0, kept);
+    }
+    byte marker = input.get();
+    if (marker == KEPT_MARKER && kept != null) {
+      return kept;
+    }
+    return switch (marker) {
+      case EMPTY_MARKER -> Page.EMPTY;
+      case DIRECTORY_MARKER ->
+          decodeDirectory(slot, kept instanceof DirectoryNode node ? node : null);
+      case STUB_MARKER -> decodeStub(slot, kept);
+      default ->
+          throw new InvalidMessageException("directory slot %d has the marker %d", slot, marker);
+    };
+  }
+
+  private TrieNode decodeDirectory(int slot, @Nullable DirectoryNode kept)
+      throws InvalidMessageException {
+    byte[] totals = new byte[DirectoryNode.TOTALS_BYTES];
+    if (input.getChar() != totals.length) {
+      throw new InvalidMessageException("directory slot %d has totals of a wrong length", slot);
+    }
+    input.get(totals);
+    DirectoryNode.Child left =
+        decodeChild(2 * slot, ResultTotals.readTotals(totals, 0), kept == null ? null : kept.left);
+    DirectoryNode.Child right =
+        decodeChild(
+            2 * slot + 1,
+            ResultTotals.readTotals(totals, ResultTotals.BYTES),
+            kept == null ? null : kept.right);
+    if (!(DirectoryNode.joinChildren(slot, left, right).node() instanceof DirectoryNode node)) {
+      throw new InvalidMessageException("directory slot %d is expanded and has no entry", slot);
+    }
+    return node;
+  }
+
+  private DirectoryNode.Child decodeChild(int slot, ResultTotals results, @Nullable TrieNode kept)
+      throws InvalidMessageException {
+    TrieNode node = decodeSlot(slot, kept);
+    if (node instanceof DirectoryNode directory && directory.isLoaded()
+        ? !results.equals(directory.getResults())
+        : node.entryCount == 0 && !results.equals(ResultTotals.NONE)) {
+      throw new InvalidMessageException("directory slot %d has wrong result totals", slot);
+    }
+    return new DirectoryNode.Child(node, results);
   }
 
   private TrieNode decodeBranch(int depth, @Nullable Branch kept) throws InvalidMessageException {
@@ -149,9 +213,9 @@ final class TrieCodec {
   }
 
   /** A sender need not know all that the receiver has, and must not make it lose any. */
-  private TrieNode decodeStub(@Nullable TrieNode kept) throws InvalidMessageException {
+  private TrieNode decodeStub(int slot, @Nullable TrieNode kept) throws InvalidMessageException {
     input.get(summaryBuffer);
-    TrieNode stub = TrieNode.readSummary(summaryBuffer, 0);
+    TrieNode stub = DirectoryNode.readSummary(slot, summaryBuffer, 0);
     if (stub.entryCount <= 0
         || stub.entryCount > stub.byteCount
         || stub.byteCount > MAX_STUB_BYTES) {

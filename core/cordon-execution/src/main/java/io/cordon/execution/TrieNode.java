@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * An immutable subtree of the state trie. Its summary is the hash, the totals and the earliest
  * expiry. A branch hashes the summaries of its children, so the root authenticates all of them.
  *
- * <p>The shape is canonical: a subtree is a {@link Page} exactly if {@link #fitsPage} holds.
+ * <p>The shape is canonical: a subtree of an object is a {@link Page} exactly if {@link #fitsPage}
+ * holds.
  *
  * <p>A node is <em>loaded</em> while its content, the children or the entries, is in memory. A
  * proof omits the content of some nodes, and {@link NodeCache} drops and restores that of stored

@@ -1,7 +1,8 @@
 package io.cordon.execution;
 
+import com.google.protobuf.ByteString;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +16,25 @@ final class TrieReader {
   record Lookup(Entry entry, int proofBytes) {}
 
   final @Nullable StoredStates store;
-  private final Consumer<TrieNode> recorder;
+
+  /** The object of a shard's trie from whose root positions count, or {@code NO_OBJECT}. */
+  final int object;
+
+  private final ObjIntConsumer<TrieNode> recorder;
 
   TrieReader(@Nullable StoredStates store) {
-    this(store, node -> {});
+    this(store, Directories.NO_OBJECT, (_, _) -> {});
   }
 
-  TrieReader(@Nullable StoredStates store, Consumer<TrieNode> recorder) {
+  /** {@code recorder} receives each opened node, with its object. */
+  TrieReader(@Nullable StoredStates store, int object, ObjIntConsumer<TrieNode> recorder) {
     this.store = store;
+    this.object = object;
     this.recorder = recorder;
+  }
+
+  TrieReader selectObject(int selectedObject) {
+    return new TrieReader(store, selectedObject, recorder);
   }
 
   Lookup findEntry(TrieNode root, KeyHash key) {
@@ -59,7 +70,16 @@ final class TrieReader {
     return store == null ? page : Page.wrapEntries(loadEntries(page, path, depth));
   }
 
-  StoredStates requireStore() {
+  /** Returns a loaded node that no cache lists. */
+  TrieNode readCopy(NodePosition position, ByteString hash) {
+    return requireStore().readNode(toStorePosition(position), hash);
+  }
+
+  private NodePosition toStorePosition(NodePosition position) {
+    return object == Directories.NO_OBJECT ? position : position.prependObject(object);
+  }
+
+  private StoredStates requireStore() {
     if (store == null) {
       throw new MissingStateException();
     }
@@ -73,11 +93,12 @@ final class TrieReader {
   }
 
   private TrieNode loadNode(TrieNode node, KeyHash path, int depth) {
-    return requireStore().loadNode(node, NodePosition.createOnPath(path, depth));
+    return requireStore()
+        .loadNode(node, toStorePosition(NodePosition.createOnPath(path, depth)), depth);
   }
 
   private void recordAccess(TrieNode node) {
-    recorder.accept(node);
+    recorder.accept(node, object);
     if (store != null && !node.referenced) {
       node.referenced = true;
     }

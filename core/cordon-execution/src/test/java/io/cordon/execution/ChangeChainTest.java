@@ -65,12 +65,13 @@ class ChangeChainTest {
                 createRequest("c", "fail"),
                 createRequest("d", "write").setDeadlineMs(0),
                 createRequest("e", "write"))
-            .changeBlock()
+            .changeBlocks()
+            .getFirst()
             .block();
 
     assertThat(block.getChangesList()).extracting(Change::getIndex).containsExactly(1, 5);
     assertThat(block.getChanges(1).getResult().toByteArray()).containsExactly(2);
-    assertThat(executeRequests(createRequest("g", "read")).changeBlock()).isNull();
+    assertThat(executeRequests(createRequest("g", "read")).changeBlocks()).isEmpty();
     assertThat(readHead().getSequence()).isEqualTo(1);
     assertThat(readHead().getDigests(0)).isEqualTo(ChangeChains.hashBlock(block));
   }
@@ -100,7 +101,7 @@ class ChangeChainTest {
   @Test
   void theOriginNamesTheStateBeforeTheFirstRecordedBatch() {
     harness.recordsChanges = false;
-    assertThat(executeRequests(createRequest("a", "key")).changeBlock()).isNull();
+    assertThat(executeRequests(createRequest("a", "key")).changeBlocks()).isEmpty();
     ChangeHead earlierOrigin = readHead();
     executeRequests(createRequest("b", "key"));
     ChangeHead origin = readHead();
@@ -110,7 +111,11 @@ class ChangeChainTest {
 
     assertThat(readHead()).isEqualTo(origin).isNotEqualTo(earlierOrigin);
     assertThat(
-            executeRequests(createRequest("d", "key")).changeBlock().block().getPreviousDigests(0))
+            executeRequests(createRequest("d", "key"))
+                .changeBlocks()
+                .getFirst()
+                .block()
+                .getPreviousDigests(0))
         .isEqualTo(origin.getDigests(0));
     assertThat(
             ChangeHeads.readHead(harness.state, ByteString.copyFrom(new byte[32]), 0).getSequence())
@@ -132,7 +137,7 @@ class ChangeChainTest {
             ObjectState.decodeProof(harness.state.getRoot(), recorder.encodeProof()), requests);
 
     assertThat(actual.header()).isEqualTo(expected.header());
-    assertThat(actual.changeBlock()).isEqualTo(expected.changeBlock());
+    assertThat(actual.changeBlocks().getFirst()).isEqualTo(expected.changeBlocks().getFirst());
   }
 
   @Test
@@ -145,7 +150,8 @@ class ChangeChainTest {
       harness.logTimeMs += 1_000;
       blocks.add(
           executeRequests(createRequest("id" + index, "counter").setRetentionMs(30_000))
-              .changeBlock()
+              .changeBlocks()
+              .getFirst()
               .block());
     }
     ChangeHead head = readHead();
@@ -164,8 +170,10 @@ class ChangeChainTest {
 
   @Test
   void aReplayRefusesOtherWritesAndAGap() {
-    ChangeBlock first = executeRequests(createRequest("a", "key")).changeBlock().block();
-    ChangeBlock second = executeRequests(createRequest("b", "other")).changeBlock().block();
+    ChangeBlock first =
+        executeRequests(createRequest("a", "key")).changeBlocks().getFirst().block();
+    ChangeBlock second =
+        executeRequests(createRequest("b", "other")).changeBlocks().getFirst().block();
     assertThatThrownBy(() -> replayOnEmptyState(second))
         .hasMessageContaining("block 2 (height 2) of object 0 after block 0");
 

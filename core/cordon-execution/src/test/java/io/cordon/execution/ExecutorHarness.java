@@ -8,6 +8,7 @@ import io.cordon.api.ServiceContext;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
@@ -20,14 +21,14 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** One object on which a test executes batches with a service that it scripts. */
+/** One shard on which a test executes batches with a service that it scripts. */
 final class ExecutorHarness {
   static final long START_MS = 1_000_000;
 
-  final TestCluster cluster = TestCluster.newBuilder().setObjects(2, 4).build();
-  final RequestAuthenticator authenticator = new RequestAuthenticator(cluster.getIdentity());
-  ClientDirectory clients =
-      new ClientDirectory(cluster.getGenesis(), cluster.getIdentity().getInitialConfig());
+  final TestCluster cluster;
+  final RequestAuthenticator authenticator;
+  ClientDirectory clients;
+  ObjectSet objects = ObjectSet.ofRange(0, 0);
   ObjectState state = ObjectState.EMPTY;
   long logTimeMs = START_MS;
   long height;
@@ -37,6 +38,24 @@ final class ExecutorHarness {
   int batchKib;
   Consumer<ServiceContext> firstAttemptPrefix = _ -> {};
   BiFunction<ServiceContext, byte[], byte[]> script = ExecutorHarness::incrementCounter;
+
+  ExecutorHarness() {
+    this(TestCluster.newBuilder().setObjects(2, 4).build());
+  }
+
+  private ExecutorHarness(TestCluster cluster) {
+    this.cluster = cluster;
+    authenticator = new RequestAuthenticator(cluster.getIdentity());
+    clients = new ClientDirectory(cluster.getGenesis(), cluster.getIdentity().getInitialConfig());
+  }
+
+  static ExecutorHarness createWithDirectory(int objectCount) {
+    ExecutorHarness harness =
+        new ExecutorHarness(
+            TestCluster.newBuilder().setObjects(objectCount, 4).setShardCount(1).build());
+    harness.objects = ObjectSet.ofRange(0, objectCount);
+    return harness;
+  }
 
   static byte[] incrementCounter(ServiceContext context, byte[] key) {
     byte[] count = {(byte) (context.get(key).orElse(new byte[1])[0] + 1)};
@@ -68,6 +87,7 @@ final class ExecutorHarness {
     OrderEntry entry =
         OrderEntry.newBuilder()
             .setHeight(height)
+            .addAllObjectRanges(objects.encodeRanges())
             .setBatchKib(batchKib)
             .setAuthenticated(authenticated)
             .setRecordsChanges(recordsChanges)

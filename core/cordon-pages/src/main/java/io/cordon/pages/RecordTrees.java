@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * position, so comparing addresses at one position tells whether another tree reaches it.
  */
 final class RecordTrees {
-  private static final int PATH_LENGTH = 8;
+  private static final int PATH_LENGTH = 12;
 
   private record PathGroup(RecordAddress address, StoredGroup group) {}
 

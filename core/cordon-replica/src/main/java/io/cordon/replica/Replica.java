@@ -261,11 +261,12 @@ final class Replica implements ExecutionPipeline.Listener {
         batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch batch
             ? batch.sizeBytes
             : 0);
-    changes.recordBlock(executed.changeBlock());
+    executed.changeBlocks().forEach(changes::recordBlock);
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry);
     clientResults.recordExecuted(executed, entry.getLogTimeMs());
-    context.activity.recordBatch(entry, executed.clientIds(), context.clusterState.getLogTimeMs());
+    context.activity.recordBatch(
+        entry, executed.objects(), executed.clientIds(), context.clusterState.getLogTimeMs());
     if (batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch stored) {
       proposer.chargeBatch(stored);
       context.replays.recordExecuted(entry.getView(), stored.requestKeys);

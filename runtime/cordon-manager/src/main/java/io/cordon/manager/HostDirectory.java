@@ -136,7 +136,7 @@ public final class HostDirectory {
   }
 
   public InitialStateSource getInitialStates() {
-    return new InitialStateFiles(getInitialStateDirectory());
+    return new InitialStateFiles(getInitialStateDirectory(), cluster.hasObjectDirectories());
   }
 
   public HostDirectory withDataDirectory(Path dataDirectory) {

@@ -5,9 +5,10 @@ import io.cordon.replica.host.InitialStateSource;
 import java.nio.file.Path;
 
 /** Supplies initial states from a directory of {@link StateFile}s. */
-record InitialStateFiles(Path directory) implements InitialStateSource {
+record InitialStateFiles(Path directory, boolean hasObjectDirectories)
+    implements InitialStateSource {
   @Override
-  public ChunkReader openState(int object) {
-    return StateFile.createReader(StateFile.getPath(directory, object));
+  public ChunkReader openState(int shard) {
+    return StateFile.createReader(StateFile.getShardPath(directory, shard, hasObjectDirectories));
   }
 }

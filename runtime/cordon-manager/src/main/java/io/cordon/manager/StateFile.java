@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.execution.ChunkReader;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.ObjectSummary;
+import io.cordon.execution.ShardStateWriter;
 import io.cordon.execution.StateAssembler;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.InvalidMessageException;
@@ -22,9 +24,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
-/** One object's complete state in a file. docs/state-format.md defines the format. */
+/** One object's or shard's complete state in a file. docs/state-format.md defines the format. */
 public final class StateFile {
   private static final byte[] MAGIC = "CRDNSTAT".getBytes(US_ASCII);
   private static final int FORMAT_VERSION = 1;
@@ -40,6 +43,34 @@ public final class StateFile {
     return directory.resolve("object-" + object + ".state");
   }
 
+  /** Returns the file from which a host reads the initial or restored state of {@code shard}. */
+  public static Path getShardPath(Path directory, int shard, boolean hasObjectDirectories) {
+    return hasObjectDirectories
+        ? directory.resolve("shard-" + shard + ".state")
+        : getPath(directory, shard);
+  }
+
+  /** Returns the summary of the object's state in {@code file}, from its first chunk. */
+  public static ObjectSummary readSummary(Path file, ByteString expectedRoot) throws IOException {
+    try {
+      ObjectState state =
+          StateChunk.verifyChunk(expectedRoot, 0, createReader(file).readNextChunk())
+              .getPartialState();
+      if (state.hasDirectory()) {
+        throw new InvalidMessageException("has the state of a shard, expected one object's");
+      }
+      return ObjectSummary.summarizeState(state);
+    } catch (InvalidMessageException e) {
+      throw new InvalidFileException(file, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** As {@link #writeState}, for the state that the new {@code writer} produces. */
+  public static void writeShardState(Path file, ShardStateWriter writer) throws IOException {
+    DurableFiles.replacePrivateFile(
+        file, stream -> copyChunks(stream, writer.getChunkCount(), writer));
+  }
+
   /** Replaces {@code file} atomically and durably, and creates its directory if necessary. */
   public static void writeState(Path file, ObjectState state) throws IOException {
     DurableFiles.replacePrivateFile(
@@ -49,11 +80,17 @@ public final class StateFile {
   /** Writes a file's content, and requests the encoded chunks in order. */
   public static void writeChunks(
       OutputStream stream, int chunkCount, IntFunction<ByteString> chunks) throws IOException {
+    AtomicInteger nextIndex = new AtomicInteger();
+    copyChunks(stream, chunkCount, () -> chunks.apply(nextIndex.getAndIncrement()));
+  }
+
+  private static void copyChunks(OutputStream stream, int chunkCount, ChunkReader chunks)
+      throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     output.write(MAGIC);
     output.writeInt(FORMAT_VERSION);
     for (int index = 0; index < chunkCount; index++) {
-      ByteString chunk = chunks.apply(index);
+      ByteString chunk = chunks.readNextChunk();
       output.writeInt(chunk.size());
       chunk.writeTo(output);
     }
@@ -95,7 +132,7 @@ public final class StateFile {
    * Returns a reader that opens {@code file} for each chunk, and so needs no closing. It evicts
    * what it has read from the kernel's cache, where that would displace the imported pages.
    */
-  static ChunkReader createReader(Path file) {
+  public static ChunkReader createReader(Path file) {
     return new ChunkReader() {
       private long offset;
 

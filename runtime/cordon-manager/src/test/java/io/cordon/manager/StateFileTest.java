@@ -63,7 +63,7 @@ class StateFileTest {
 
   @Test
   void suppliesTheChunksOfAnExistingFileInOrder() throws IOException {
-    InitialStateFiles source = new InitialStateFiles(directory);
+    InitialStateFiles source = new InitialStateFiles(directory, /* hasObjectDirectories= */ false);
     ChunkReader reader = source.openState(0);
     for (int index = 0; index < state.getChunkCount(); index++) {
       assertThat(reader.readNextChunk()).isEqualTo(state.exportChunk(index));

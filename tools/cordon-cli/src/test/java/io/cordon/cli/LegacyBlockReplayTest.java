@@ -60,7 +60,8 @@ class LegacyBlockReplayTest extends JarBatchFixture {
     ExecutionInput input = createInput(payloads);
     return executor
         .executeBatch(ObjectState.EMPTY, input.entry(), input.batch(), input.clients(), service)
-        .changeBlock()
+        .changeBlocks()
+        .getFirst()
         .block();
   }
 }

@@ -60,7 +60,7 @@ final class ShardEndorser {
   private sealed interface Outcome {}
 
   private record Execution(
-      Batch batch, ResultHeader header, PartialCopy copy, @Nullable EncodedBlock changeBlock)
+      Batch batch, ResultHeader header, PartialCopy copy, List<EncodedBlock> changeBlocks)
       implements Outcome {}
 
   private enum Failure implements Outcome {
@@ -412,7 +412,7 @@ final class ShardEndorser {
                 batch,
                 executed.header(),
                 PartialCopy.createAfter(start, executed),
-                executed.changeBlock());
+                executed.changeBlocks());
           } catch (InvalidMessageException | MissingStateException e) {
             return Failure.INVALID_PROOF;
           } catch (VirtualMachineError | LinkageError e) {
@@ -448,7 +448,7 @@ final class ShardEndorser {
     copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
     batches.storeExecuted(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
-    changes.recordBlock(execution.changeBlock());
+    execution.changeBlocks().forEach(changes::recordBlock);
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);
     }

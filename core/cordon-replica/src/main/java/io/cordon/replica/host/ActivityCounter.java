@@ -25,26 +25,26 @@ public final class ActivityCounter {
    */
   private static final long STEP_MS = 1_000;
 
-  private static final int MAX_BYTES = 8 << 20;
-  private static final int BATCH_OVERHEAD_BYTES = 48;
+  private static final int MAX_BYTES = 16 << 20;
+  private static final int BATCH_OVERHEAD_BYTES = 64;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  private record Batch(int object, long logTimeMs, int[] clients) {
+  private record Batch(long logTimeMs, int[] objects, int[] clients) {
     int getByteCount() {
-      return BATCH_OVERHEAD_BYTES + Integer.BYTES * clients.length;
+      return BATCH_OVERHEAD_BYTES + 2 * Integer.BYTES * clients.length;
     }
   }
 
   private final Deque<Batch> batches = new ArrayDeque<>();
   private int byteCount;
 
-  /** {@code clients} has the client id of each request of the batch. */
-  public void recordBatch(OrderEntry entry, int[] clients, long currentLogTimeMs) {
+  /** The arrays have the object and the client of each request. An object of -1 is not counted. */
+  public void recordBatch(OrderEntry entry, int[] objects, int[] clients, long currentLogTimeMs) {
     long startMs = getWindowEndMs(currentLogTimeMs) - WINDOW_MS;
     if (entry.getLogTimeMs() < startMs) {
       return;
     }
-    batches.addLast(new Batch(entry.getShard(), entry.getLogTimeMs(), clients));
+    batches.addLast(new Batch(entry.getLogTimeMs(), objects, clients));
     byteCount += batches.getLast().getByteCount();
     while (byteCount > MAX_BYTES || batches.getFirst().logTimeMs() < startMs) {
       byteCount -= batches.removeFirst().getByteCount();
@@ -66,16 +66,19 @@ public final class ActivityCounter {
     List<Integer> zeroCounts = Collections.nCopies(report.getClientsCount(), 0);
     Map<Integer, ObjectActivity.Builder> objects = new TreeMap<>();
     for (Batch batch : window) {
-      ObjectActivity.Builder counts =
-          objects.computeIfAbsent(
-              batch.object(),
-              object ->
-                  ObjectActivity.newBuilder()
-                      .setObject(object)
-                      .addAllClientRequestCounts(zeroCounts));
-      counts.setRequestCount(counts.getRequestCount() + batch.clients().length);
-      for (int client : batch.clients()) {
-        if (indexesByClient.get(client) instanceof Integer index) {
+      for (int request = 0; request < batch.clients().length; request++) {
+        if (batch.objects()[request] < 0) {
+          continue;
+        }
+        ObjectActivity.Builder counts =
+            objects.computeIfAbsent(
+                batch.objects()[request],
+                object ->
+                    ObjectActivity.newBuilder()
+                        .setObject(object)
+                        .addAllClientRequestCounts(zeroCounts));
+        counts.setRequestCount(counts.getRequestCount() + 1);
+        if (indexesByClient.get(batch.clients()[request]) instanceof Integer index) {
           counts.setClientRequestCounts(index, counts.getClientRequestCounts(index) + 1);
         }
       }

@@ -46,8 +46,9 @@ class ActivityCounterTest {
   }
 
   private void recordBatch(int object, long logTimeMs, int... clients) {
+    int[] objects = IntStream.of(clients).map(_ -> object).toArray();
     counter.recordBatch(
-        OrderEntry.newBuilder().setShard(object).setLogTimeMs(logTimeMs).build(), clients, NOW_MS);
+        OrderEntry.newBuilder().setLogTimeMs(logTimeMs).build(), objects, clients, NOW_MS);
   }
 
   private HostActivity createReport(long logTimeMs) {

@@ -55,7 +55,8 @@ class StateVersionsTest {
         List.of(),
         List.of(),
         List.of(),
-        /* changeBlock= */ null,
+        List.of(),
+        new int[0],
         new int[0]);
   }
 }
