@@ -1,16 +1,18 @@
 """Releases a trial's barriers, audits the cluster, collects the results and checks them."""
 
+import contextlib
 import json
 import shutil
 import subprocess
 import sys
 import time
 from argparse import Namespace
+from collections.abc import Iterator
 from dataclasses import asdict
 
 from barriers import Barrier, BarrierServer, TrialError, serve_barriers
 from load_role import get_load_name
-from trial_files import build_command, read_faults, read_http_addresses
+from trial_files import Fault, build_command, read_faults, read_http_addresses
 from trial_summary import format_summary
 
 # The time for the release of Barrier.READY to reach every participant.
@@ -20,8 +22,32 @@ LOAD_TIMEOUT_SECONDS = 3600
 UPLOAD_TIMEOUT_SECONDS = 60
 
 
+@contextlib.contextmanager
+def apply_splits(arguments: Namespace, faults: list[Fault], start_ms: int) -> Iterator[None]:
+    """Submits the schedule's splits in the background. The report fails if one is missing."""
+    if all(fault.action != "split" for fault in faults):
+        yield
+        return
+    command = build_command(
+        arguments.kit,
+        "apply-splits",
+        genesis=arguments.cluster / "genesis.json",
+        faults=arguments.faults,
+        start_ms=start_ms,
+    )
+    with subprocess.Popen(command) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
 def release_barriers(
-    arguments: Namespace, server: BarrierServer, hosts: set[str], loads: set[str]
+    arguments: Namespace,
+    server: BarrierServer,
+    hosts: set[str],
+    loads: set[str],
+    faults: list[Fault],
 ) -> int:
     """Returns the start of the load in Unix milliseconds."""
     start_seconds = time.monotonic()
@@ -37,8 +63,9 @@ def release_barriers(
     wait_for_arrivals(Barrier.READY, hosts | loads, arguments.timeout_seconds)
     time.sleep(arguments.idle_seconds)
     start_ms = server.release_barrier(Barrier.READY, START_DELAY_MS)
-    wait_for_arrivals(Barrier.FINISHED, loads, LOAD_TIMEOUT_SECONDS)
     genesis_file = arguments.cluster / "genesis.json"
+    with apply_splits(arguments, faults, start_ms):
+        wait_for_arrivals(Barrier.FINISHED, loads, LOAD_TIMEOUT_SECONDS)
     # The report includes the audit's findings, and fails if the audit was not saved.
     subprocess.run(
         build_command(arguments.kit, "save-audit", genesis=genesis_file, output=arguments.output)
@@ -95,7 +122,7 @@ def run_coordinator(arguments: Namespace) -> int:
         faults = read_faults(arguments.kit, arguments.cluster, arguments.faults)
         if arguments.faults:
             shutil.copy(arguments.faults, output_directory / "faults.jsonl")
-        start_ms = release_barriers(arguments, server, hosts, loads)
+        start_ms = release_barriers(arguments, server, hosts, loads, faults)
     trial = {
         "start_ms": start_ms,
         "warm_up_ms": arguments.warm_up_seconds * 1000,

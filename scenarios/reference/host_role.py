@@ -17,6 +17,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from barriers import POLL_SECONDS, Barrier, BarrierClient, TrialError, join_trial
+from manager_process import ManagerProcess
 from sampling import fetch_page, record_samples, sample_machine
 from trial_files import Fault, create_empty_directory, read_faults, read_http_addresses, run_testkit
 
@@ -90,16 +91,8 @@ def wait_until_ready(
         time.sleep(1)
 
 
-def start_attack(process: subprocess.Popen[bytes], directory: Path, unix_seconds: float) -> None:
-    """Colluders take their common start time from the coalition file's modification time."""
-    os.utime(directory / "coalition.list", (unix_seconds, unix_seconds))
-    if process.stdin and process.poll() is None:
-        process.stdin.write(b"\n")
-
-
 def apply_faults(
-    process: subprocess.Popen[bytes],
-    directory: Path,
+    manager: ManagerProcess,
     faults: list[Fault],
     start_ms: int,
     stop_event: threading.Event,
@@ -108,13 +101,15 @@ def apply_faults(
     for fault in faults:
         unix_seconds = (start_ms + fault.at_ms) / 1000
         if fault.action == "compromise":
-            steps.append((unix_seconds, partial(start_attack, process, directory, unix_seconds)))
+            steps.append((unix_seconds, partial(manager.start_attack, unix_seconds)))
         elif fault.action == "kill":
-            steps.append((unix_seconds, process.kill))
+            steps.append((unix_seconds, partial(manager.send_signal, signal.SIGKILL)))
+        elif fault.action == "restart":
+            steps.append((unix_seconds, partial(manager.restart_process, fault.disk)))
         else:
             end_seconds = unix_seconds + fault.duration_ms / 1000
-            steps.append((unix_seconds, partial(process.send_signal, signal.SIGSTOP)))
-            steps.append((end_seconds, partial(process.send_signal, signal.SIGCONT)))
+            steps.append((unix_seconds, partial(manager.send_signal, signal.SIGSTOP)))
+            steps.append((end_seconds, partial(manager.send_signal, signal.SIGCONT)))
     for unix_seconds, apply_step in sorted(steps, key=lambda step: step[0]):
         if stop_event.wait(unix_seconds - time.time()):
             raise TrialError("the load ended before the fault schedule")
@@ -143,38 +138,25 @@ def run_manager(
     client.wait_for_release(Barrier.PRELOADED)
     launch_sample = sample_machine()
     stop_event = threading.Event()
-    with (
-        (directory / "manager.log").open("w") as log,
-        subprocess.Popen(
-            command,
-            bufsize=0,
-            cwd=directory,
-            env=os.environ | {"CORDON_JAVA_OPTIONS": " ".join(java_options)},
-            stdin=subprocess.PIPE,
-            stdout=log,
-            stderr=log,
-        ) as process,
-        ThreadPoolExecutor() as executor,
-    ):
+    manager = ManagerProcess(command, directory / arguments.name, " ".join(java_options))
+    with contextlib.closing(manager), ThreadPoolExecutor() as executor:
         try:
-            sample_arguments = (process.pid, directory / "metrics.jsonl.gz", stop_event)
+            sample_arguments = (manager.get_process_id, directory / "metrics.jsonl.gz", stop_event)
             sampler = executor.submit(record_samples, arguments.name, address, *sample_arguments)
             # Half of the coordinator's timeout, so that the error names the manager's reason.
-            wait_until_ready(process, address, client, arguments.timeout_seconds / 2)
+            wait_until_ready(manager.process, address, client, arguments.timeout_seconds / 2)
             (directory / "start.json").write_text(json.dumps([launch_sample, sample_machine()]))
             start_ms = client.wait_for_release(Barrier.READY)
-            injector = executor.submit(
-                apply_faults, process, directory, faults, start_ms, stop_event
-            )
+            injector = executor.submit(apply_faults, manager, faults, start_ms, stop_event)
             client.wait_for_release(Barrier.FINISHED)
             if is_profiled or "-XX:AOTMode=record" in arguments.java_options:
                 # The JVM writes the recording when it exits.
-                process.terminate()
+                manager.process.terminate()
                 with contextlib.suppress(subprocess.TimeoutExpired):
-                    process.wait(STOP_TIMEOUT_SECONDS)
+                    manager.process.wait(STOP_TIMEOUT_SECONDS)
         finally:
             stop_event.set()
-            process.kill()
+            manager.send_signal(signal.SIGKILL)
         sampler.result()
         injector.result()
 

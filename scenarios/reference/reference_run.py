@@ -43,6 +43,8 @@ def initialize_cluster(arguments: argparse.Namespace) -> int:
         hosts=arguments.hosts,
         hosts_per_domain=arguments.hosts_per_domain,
         replicas=arguments.replicas,
+        shards=[] if arguments.shards is None else arguments.shards,
+        sites=arguments.sites,
         parameter=arguments.parameter,
         pin_domain=arguments.pin_domain,
         preload=arguments.preload,
@@ -81,6 +83,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--hosts", type=parse_path, required=True, help="file with one ADDRESS[:PORT] a line")
     add("--hosts-per-domain", type=int, default=10, help="default: %(default)s")
     add("--replicas", default="7", help="group size; default: %(default)s")
+    add("--shards", type=int, help="default: as for cordon init")
+    add("--sites", type=int, default=0, help="labels this many consecutive runs of domains")
     add("--preload", type=parse_path, required=True, help="output of generate-preload")
     add("--parameter", action="append", default=[], help="genesis parameter, as NAME=VALUE")
     add("--pin-domain", action="append", default=[], help="gets a replica of every object")
@@ -98,7 +102,7 @@ def parse_arguments() -> argparse.Namespace:
     add = subparser.add_argument
     add("--index", type=int, required=True, help="index of this load machine, from 0")
     add("--rate", type=float, required=True, help="requests/s of this machine")
-    add("--seconds", type=int, default=90, help="duration with the ramp; default: %(default)s")
+    add("--seconds", type=int, default=135, help="duration with the ramp; default: %(default)s")
     add("--ramp-seconds", type=int, default=30, help="default: %(default)s")
     add("--read-back-rate", type=float, help="reads/s of this machine; default: --rate")
     add("--skip-read-back", action="store_true", help="leaves the check of P1 undecided")

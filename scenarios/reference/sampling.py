@@ -9,7 +9,7 @@ import re
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 SAMPLE_INTERVAL_SECONDS = 2
@@ -89,7 +89,11 @@ def sample_machine() -> dict[str, object]:
 
 
 def record_samples(
-    host: str, address: tuple[str, int], process_id: int, file: Path, stop_event: threading.Event
+    host: str,
+    address: tuple[str, int],
+    get_process_id: Callable[[], int],
+    file: Path,
+    stop_event: threading.Event,
 ) -> None:
     """Writes one JSON line per interval, except while the manager starts or does not answer."""
     with gzip.open(file, "wt") as output:
@@ -97,6 +101,7 @@ def record_samples(
             text = fetch_page(address, "/metrics")[1]
             metrics = {name: float(value) for name, value in METRIC_PATTERN.findall(text)}
             if "cordon_signature_verifications_total" in metrics:
+                process_id = get_process_id()
                 sample = sample_machine() | {
                     "host": host,
                     "metrics": metrics,

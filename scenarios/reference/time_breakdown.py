@@ -22,7 +22,7 @@ DISK_THREAD_PREFIXES = ("cordon-disk", "cordon-log", "cordon-snapshot")
 STAGES = ("order", "execution", "receipt")
 LISTED_COUNT = 4
 COMPLETION_PATTERN = re.compile(
-    r"log_time_ms: (\d+) .* learner_change \{(?: object: (\d+))? learner \{ replica_id: (\d+)"
+    r"log_time_ms: (\d+) .* learner_change \{(?: shard: (\d+))? learner \{ replica_id: (\d+)"
     r"(?: host: (\d+))?.* complete: true"
 )
 CANDIDATE_PATTERN = re.compile(
@@ -183,11 +183,11 @@ class Trial:
             if fault_ms <= int(time_ms) < end_ms
         }
         completions: dict[str, tuple[float, str, str]] = {}
-        for time_ms, object_id, replica_id, host in COMPLETION_PATTERN.findall(text):
+        for time_ms, shard, replica_id, host in COMPLETION_PATTERN.findall(text):
             if replica_id in start_seconds and int(time_ms) >= fault_ms:
                 second = (int(time_ms) - fault_ms) / 1000
                 completions.setdefault(
-                    replica_id, (second, object_id or "0", self.hosts[int(host or 0)])
+                    replica_id, (second, shard or "0", self.hosts[int(host or 0)])
                 )
         if not completions:
             return
@@ -195,8 +195,8 @@ class Trial:
         yield format_tail("New copies complete after the fault", seconds)
         last_ids = sorted(completions, key=completions.__getitem__)[-LISTED_COUNT:]
         for replica_id in last_ids:
-            second, object_id, host = completions[replica_id]
-            yield f"Object {object_id} on {host}: {start_seconds[replica_id]:.1f} to {second:.1f} s"
+            second, shard, host = completions[replica_id]
+            yield f"Shard {shard} on {host}: {start_seconds[replica_id]:.1f} to {second:.1f} s"
         fault_second = int(fault_ms - self.origin_ms) // 1000
         yield from self.generate_state_lines(
             range(fault_second, fault_second + math.ceil(get_percentile(seconds, 90))),

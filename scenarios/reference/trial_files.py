@@ -8,7 +8,8 @@ from pathlib import Path
 
 from barriers import TrialError
 
-SUPPORTED_ACTIONS = ("compromise", "kill", "pause")
+SUPPORTED_ACTIONS = ("compromise", "kill", "pause", "restart", "split")
+SUPPORTED_DISKS = ("keep", "empty")
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,7 @@ class Fault:
     at_ms: float
     action: str
     hosts: list[str]
+    disk: str
     duration_ms: float
     behaviors: list[str]
 
@@ -54,6 +56,8 @@ def read_faults(kit_directory: Path, cluster_directory: Path, file: Path | None)
     for fault in faults:
         if fault.action not in SUPPORTED_ACTIONS:
             raise TrialError(f"{file}: action must be in {SUPPORTED_ACTIONS}, got {fault.action}")
+        if fault.disk not in SUPPORTED_DISKS:
+            raise TrialError(f"{file}: disk must be in {SUPPORTED_DISKS}, got {fault.disk}")
     return faults
 
 

@@ -97,14 +97,13 @@ def format_row(*cells: object) -> str:
     return " ".join(f"{cell!s:>9}" for cell in cells)
 
 
-def format_window(report: dict[str, Any], intervals: list[Interval], seconds: range) -> str:
-    """A latency percentile is the median of its values in the window's seconds."""
-    rows = [row for row in report["timeline"] if row["second"] in seconds and row["requests_sent"]]
+def format_window(window: dict[str, Any], intervals: list[Interval], seconds: range) -> str:
+    latency = window["latency_ms"] or {}
     return format_row(
         f"{seconds.start}..{seconds.stop}",
-        sum(row["requests_sent"] - row["requests_certified"] for row in rows),
-        format_median(row["latency_ms"]["p50"] for row in rows),
-        format_median(row["latency_ms"]["p99"] for row in rows),
+        window["requests_sent"],
+        window["requests_failed"],
+        *(f"{latency[name]:.1f}" if latency else "-" for name in ("p50", "p99")),
         format_median(
             interval.compute_rate("metrics", "cordon_consensus_round")
             for interval in select_intervals(intervals, "validator", seconds)
@@ -152,12 +151,20 @@ def generate_outcome_lines(directory: Path, report: dict[str, Any]) -> Iterator[
     trial = json.loads((directory / "trial.json").read_bytes())
     yield f"Lost hosts: {' '.join(trial['lost_hosts']) or 'none'}"
     yield f"Failed requests: {report['requests_failed']} of {report['requests_sent']}"
+    if window := report.get("from_fault"):
+        yield (
+            f"Failed from the first fault on: {window['requests_failed']} of "
+            f"{window['requests_sent']} ({window['failed_percent']:.3f}%)"
+        )
     reasons = count_failure_reasons(directory, trial["warm_up_ms"])
     reasons["certified after the timeout"] = report["requests_failed"] - reasons.total()
     for reason, count in (+reasons).most_common(MAX_LISTED_ITEMS):
         yield f"{count:>9} {json.dumps(reason)}"
     yield f"Read-back: {json.dumps(report['read_back'])}"
-    for name in ("recoveries", "violations", "captured_violations", "undecided"):
+    yield f"Longest outage of an object: {report['max_object_outage_ms']:.0f} ms"
+    if (hosts := report.get("correct_purgatory_hosts")) is not None:
+        yield f"Correct hosts in purgatory: {len(hosts)} {' '.join(hosts)}".rstrip()
+    for name in ("recoveries", "splits", "violations", "captured_violations", "undecided"):
         if name in report:
             yield f"{name.replace('_', ' ').capitalize()}: {len(report[name])}"
             yield from (f"  {json.dumps(item)}" for item in report[name][:MAX_LISTED_ITEMS])
@@ -171,6 +178,14 @@ def list_phases(directory: Path, second_count: int) -> list[range]:
     return [phase for phase in (range(split_second), range(split_second, second_count)) if phase]
 
 
+def list_phase_windows(report: dict[str, Any]) -> list[dict[str, Any]]:
+    """Returns the requests of each phase that has any. Without a fault, that is the whole run."""
+    windows = (
+        [report["before_fault"], report["from_fault"]] if report.get("from_fault") else [report]
+    )
+    return [window for window in windows if window["requests_sent"]]
+
+
 def generate_lines(directory: Path) -> Iterator[str]:
     report = json.loads((directory / "report.json").read_bytes())
     intervals = read_intervals(directory)
@@ -178,10 +193,12 @@ def generate_lines(directory: Path) -> Iterator[str]:
     phases = list_phases(directory, second_count)
     yield from generate_outcome_lines(directory, report)
     yield "\nBy time, then by phase. The last columns are the median machine's CPU use in percent."
-    yield format_row("seconds", "failed", "p50 ms", "p99 ms", "rounds/s", *ROLES)
-    for start in range(0, second_count, WINDOW_SECONDS):
-        yield format_window(report, intervals, range(second_count)[start : start + WINDOW_SECONDS])
-    yield from (format_window(report, intervals, phase) for phase in phases)
+    yield format_row("seconds", "sent", "failed", "p50 ms", "p99 ms", "rounds/s", *ROLES)
+    for window in report["windows"]:
+        start = window["start_ms"] // 1000
+        yield format_window(window, intervals, range(second_count)[start : start + WINDOW_SECONDS])
+    for phase, window in zip(phases, list_phase_windows(report), strict=False):
+        yield format_window(window, intervals, phase)
     for phase in phases:
         yield f"\nMean CPU use by thread in seconds {phase.start}..{phase.stop}, percent of a core"
         for role in ROLES:

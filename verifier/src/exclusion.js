@@ -173,11 +173,7 @@ function verifyWrongExecution(chain, { wrong_execution: execution }) {
   if (isPresent(disputed_report)) {
     const { report } = disputed_report;
     verifyBlockRecord(chain, disputed_report);
-    checkInputs(
-      execution,
-      { ...report, shard: execution.entries[0]?.shard },
-      report.start_height,
-    );
+    checkInputs(execution, { ...report, shard: execution.entries[0]?.shard }, report.start_height);
     return disputed_report.block.host;
   }
   const { header, signature } = disputed;

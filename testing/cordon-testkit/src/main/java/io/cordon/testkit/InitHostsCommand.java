@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,6 +52,15 @@ final class InitHostsCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Group size. Objects cycle through a list such as 5,6,7.")
   List<Integer> replicaCounts;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: as for cordon init.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Label N consecutive runs of domains as the sites s0, s1 and so on.")
+  int siteCount;
 
   @Option(
       names = "--preload",
@@ -98,6 +108,10 @@ final class InitHostsCommand implements Callable<Integer> {
           .setInitialStateRoots(preload.parseStateRoots())
           .setPinnedDomains(pinnedDomains)
           .setParameters(Scenario.overrideParameters(ClusterSpec.DEFAULT_PARAMETERS, parameters));
+      if (shardCount != null) {
+        spec.setShardCount(shardCount);
+      }
+      labelSites(spec, endpoints.size() / hostsPerDomain);
       ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory.path);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());
@@ -105,6 +119,17 @@ final class InitHostsCommand implements Callable<Integer> {
       throw new InputException("the cluster is not valid: " + e.getMessage());
     }
     return 0;
+  }
+
+  private void labelSites(ClusterSpec spec, int domainCount) {
+    if (siteCount < 0 || siteCount > domainCount) {
+      throw new InputException(
+          "--sites must be from 0 to the number of domains (%d), got %d"
+              .formatted(domainCount, siteCount));
+    }
+    for (int domain = 0; siteCount > 0 && domain < domainCount; domain++) {
+      spec.setSite("d%02d".formatted(domain), "s" + domain * siteCount / domainCount);
+    }
   }
 
   private List<Endpoint> readEndpoints() throws IOException {

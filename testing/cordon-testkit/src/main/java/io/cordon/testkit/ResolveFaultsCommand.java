@@ -18,7 +18,12 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class ResolveFaultsCommand implements Callable<Integer> {
   record ResolvedFault(
-      double atMs, String action, List<String> hosts, long durationMs, List<String> behaviors) {}
+      double atMs,
+      String action,
+      List<String> hosts,
+      String disk,
+      long durationMs,
+      List<String> behaviors) {}
 
   @Spec CommandSpec command;
 
@@ -37,6 +42,7 @@ final class ResolveFaultsCommand implements Callable<Integer> {
                         fault.atMs(),
                         Json.formatEnum(fault.action()),
                         fault.hosts(),
+                        Json.formatEnum(fault.disk()),
                         fault.durationMs(),
                         fault.behaviors()))
             .toList();

@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
       InitHostsCommand.class,
       PreloadCommand.class,
       ResolveFaultsCommand.class,
+      ApplySplitsCommand.class,
       SaveAuditCommand.class,
       ReportCommand.class,
       DemoCommand.class

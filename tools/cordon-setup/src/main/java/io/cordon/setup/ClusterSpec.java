@@ -136,6 +136,11 @@ public final class ClusterSpec {
         .build();
   }
 
+  public ClusterSpec setSite(String domainName, String site) {
+    sitesByDomain.put(domainName, site);
+    return this;
+  }
+
   public ClusterSpec setShardCount(int count) {
     checkCount("shards", count, objectCount);
     shardCount = count;

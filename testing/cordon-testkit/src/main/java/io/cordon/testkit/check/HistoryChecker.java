@@ -3,6 +3,7 @@ package io.cordon.testkit.check;
 import static java.util.Objects.requireNonNull;
 
 import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -81,8 +82,9 @@ public final class HistoryChecker {
         addHosts(record.getMembershipChange().getMembership());
       } else if (record.hasViewChange()) {
         View view = record.getViewChange().getView();
-        minReplicaCounts[view.getShard()] =
-            Math.min(minReplicaCounts[view.getShard()], view.getReplicaCount());
+        for (int object : Views.getObjects(view).streamObjects().toArray()) {
+          minReplicaCounts[object] = Math.min(minReplicaCounts[object], view.getReplicaCount());
+        }
       }
     }
   }

@@ -84,7 +84,8 @@ final class HistoryFormatter {
       return List.of();
     }
     List<String> events = new ArrayList<>();
-    String prefix = "object " + view.getShard() + ": ";
+    String prefix =
+        (view.getObjectRangesCount() == 0 ? "object " : "shard ") + view.getShard() + ": ";
     String suffix = " (%d of %d members)".formatted(view.getMembersCount(), view.getReplicaCount());
     for (Removal removal : change.getRemovalsList()) {
       String verb = removal.getCause() == Cause.CAUSE_DISPLACED ? " is displaced" : " is convicted";

@@ -1,8 +1,10 @@
 package io.cordon.testkit.distributed;
 
 import io.cordon.protocol.Quorums;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.View;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.Violation;
 import io.cordon.testkit.load.HistoryClock;
@@ -86,8 +88,9 @@ public final class AvailabilityChecker {
         > Quorums.getMaxFaulty(genesis.getMembership().getDomainsCount())) {
       return result;
     }
-    for (int object = 0; object < genesis.getObjectsCount(); object++) {
-      for (String member : history.getMemberNames(history.getFinalView(object))) {
+    for (View view : history.listFinalViews()) {
+      int object = Views.getObjects(view).getFirstObject();
+      for (String member : history.getMemberNames(view)) {
         Long killTimeMs = killTimesMs.get(member);
         if (killTimeMs != null && killTimeMs + RECOVERY_LIMIT_MS < history.getLogTimeMs()) {
           result

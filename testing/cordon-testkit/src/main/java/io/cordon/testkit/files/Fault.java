@@ -1,11 +1,14 @@
 package io.cordon.testkit.files;
 
+import io.cordon.protocol.proto.SplitShard;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of a fault schedule.
  *
  * @param hosts the targets, with each domain expanded to its hosts
+ * @param split present exactly if the action is {@link Action#SPLIT}
  */
 public record Fault(
     double atMs,
@@ -14,7 +17,8 @@ public record Fault(
     Disk disk,
     long durationMs,
     boolean oneWay,
-    List<String> behaviors) {
+    List<String> behaviors,
+    @Nullable SplitShard split) {
 
   /** What happens to the targets. */
   public enum Action {
@@ -26,6 +30,8 @@ public record Fault(
     COMPROMISE,
     FILL_DISK,
     LIMIT_CPU,
+    /** An operator change, which has no target hosts. */
+    SPLIT,
     /** No fault: it delays the rest of the schedule until the targets are ready. */
     AWAIT_READY;
 
@@ -46,6 +52,6 @@ public record Fault(
   }
 
   public Fault shiftSchedule(double offsetMs) {
-    return new Fault(atMs + offsetMs, action, hosts, disk, durationMs, oneWay, behaviors);
+    return new Fault(atMs + offsetMs, action, hosts, disk, durationMs, oneWay, behaviors, split);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cordon.adversary.Behaviors;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.SplitShard;
 import io.cordon.testkit.files.Fault.Action;
 import io.cordon.testkit.files.Fault.Disk;
 import java.io.IOException;
@@ -19,7 +20,16 @@ import java.util.Set;
 public final class FaultFile {
   private static final List<String> BEHAVIORS = Behaviors.getAllNames();
   private static final List<String> FIELDS =
-      List.of("at_ms", "action", "targets", "disk", "duration_ms", "one_way", "behavior");
+      List.of(
+          "at_ms",
+          "action",
+          "targets",
+          "disk",
+          "duration_ms",
+          "one_way",
+          "behavior",
+          "object",
+          "shard");
 
   private FaultFile() {}
 
@@ -56,6 +66,9 @@ public final class FaultFile {
       }
     }
     Action action = line.getEnum("action", Action.class);
+    if (action == Action.SPLIT) {
+      return parseSplit(line);
+    }
     List<String> hosts = line.hasField("targets") ? resolveTargets(line, hostsByDomain) : List.of();
     if (hosts.isEmpty()) {
       if (action != Action.HEAL) {
@@ -74,7 +87,27 @@ public final class FaultFile {
         line.hasField("disk") ? line.getEnum("disk", Disk.class) : Disk.KEEP,
         action.hasDuration() ? line.getIndex("duration_ms") : 0,
         line.hasField("one_way") && line.getBoolean("one_way"),
-        behaviors);
+        behaviors,
+        /* split= */ null);
+  }
+
+  private static Fault parseSplit(JsonLine line) {
+    if (line.hasField("object") == line.hasField("shard") || line.hasField("targets")) {
+      throw line.createError("split needs either object or shard, and no targets");
+    }
+    SplitShard.Builder split =
+        line.hasField("object")
+            ? SplitShard.newBuilder().setObject(line.getIndex("object"))
+            : SplitShard.newBuilder().setShard(line.getIndex("shard"));
+    return new Fault(
+        line.getDouble("at_ms"),
+        Action.SPLIT,
+        List.of(),
+        Disk.KEEP,
+        /* durationMs= */ 0,
+        /* oneWay= */ false,
+        List.of(),
+        split.build());
   }
 
   private static List<String> resolveTargets(

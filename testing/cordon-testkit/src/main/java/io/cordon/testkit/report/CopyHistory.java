@@ -16,7 +16,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Replays the number of complete copies of each object: its members and complete learners. */
+/** Replays the number of complete copies of each shard: its members and complete learners. */
 final class CopyHistory {
   /** A learner that was complete from {@code startMs} until it expired or was cancelled. */
   record LostCopy(Member learner, long startMs, long endMs) {}
@@ -24,12 +24,12 @@ final class CopyHistory {
   private final Parameters parameters;
   private final Map<Integer, View> views = new HashMap<>();
 
-  /** By object and replica id, the log time since which a learner is complete. */
+  /** By shard and replica id, the log time since which a learner is complete. */
   private final Map<Integer, Map<Long, Long>> completionTimesMs = new HashMap<>();
 
   private final List<LostCopy> lostCopies = new ArrayList<>();
 
-  /** The log times of the commits with records after which every object had its copy count. */
+  /** The log times of the commits with records after which every shard had its copy count. */
   private final NavigableSet<Long> restoredTimesMs = new TreeSet<>();
 
   private Roster roster;
@@ -55,7 +55,7 @@ final class CopyHistory {
 
   /**
    * Returns the first log time from {@code recordTimeMs}, the time of a record, at which every
-   * object had its copy count, or null.
+   * shard had its copy count, or null.
    */
   @Nullable Long findRestoredTimeMs(long recordTimeMs) {
     return restoredTimesMs.ceiling(recordTimeMs);
@@ -92,8 +92,8 @@ final class CopyHistory {
     }
   }
 
-  private void removeLearner(int object, Member learner, long timeMs) {
-    if (getCompletionTimesMs(object).remove(learner.getReplicaId()) instanceof Long startMs) {
+  private void removeLearner(int shard, Member learner, long timeMs) {
+    if (getCompletionTimesMs(shard).remove(learner.getReplicaId()) instanceof Long startMs) {
       lostCopies.add(new LostCopy(learner, startMs, timeMs));
     }
   }
@@ -103,7 +103,7 @@ final class CopyHistory {
         >= Copies.getCopyCount(parameters, roster, view.getReplicaCount());
   }
 
-  private Map<Long, Long> getCompletionTimesMs(int object) {
-    return completionTimesMs.computeIfAbsent(object, _ -> new HashMap<>());
+  private Map<Long, Long> getCompletionTimesMs(int shard) {
+    return completionTimesMs.computeIfAbsent(shard, _ -> new HashMap<>());
   }
 }

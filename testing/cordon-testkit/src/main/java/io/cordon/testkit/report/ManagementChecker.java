@@ -33,10 +33,12 @@ final class ManagementChecker {
 
   /** Returns the objects that at some time had q compromised members. */
   SortedSet<Integer> findCapturedObjects() {
-    return history.getViewsByObject().values().stream()
-        .flatMap(List::stream)
-        .filter(span -> countCompromised(span) >= Views.getQuorum(span.view()))
-        .map(span -> span.view().getShard())
+    return history.getViewsByObject().entrySet().stream()
+        .filter(
+            views ->
+                views.getValue().stream()
+                    .anyMatch(span -> countCompromised(span) >= Views.getQuorum(span.view())))
+        .map(Map.Entry::getKey)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 

@@ -1,7 +1,7 @@
 package io.cordon.testkit.report;
 
-import static java.util.Objects.requireNonNull;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -24,6 +24,7 @@ public final class ManagementHistory {
 
   private final List<ManagementRecord> records;
   private final long logTimeMs;
+  private final Map<Integer, List<ViewSpan>> viewsByShard = new TreeMap<>();
   private final Map<Integer, List<ViewSpan>> viewsByObject = new TreeMap<>();
   private final SortedSet<String> excludedDomains = new TreeSet<>();
   private final SortedSet<String> purgatoryHosts = new TreeSet<>();
@@ -50,10 +51,17 @@ public final class ManagementHistory {
             .forEach(host -> purgatoryHosts.add(getHostName(host)));
       }
     }
+    viewsByShard.values().stream().flatMap(List::stream).forEach(this::indexByObject);
+  }
+
+  private void indexByObject(ViewSpan span) {
+    Views.getObjects(span.view())
+        .streamObjects()
+        .forEach(object -> viewsByObject.computeIfAbsent(object, _ -> new ArrayList<>()).add(span));
   }
 
   private void addView(View view, long startMs) {
-    List<ViewSpan> views = viewsByObject.computeIfAbsent(view.getShard(), _ -> new ArrayList<>());
+    List<ViewSpan> views = viewsByShard.computeIfAbsent(view.getShard(), _ -> new ArrayList<>());
     if (!views.isEmpty()) {
       ViewSpan previous = views.removeLast();
       views.add(new ViewSpan(previous.view(), previous.startMs(), startMs));
@@ -73,12 +81,18 @@ public final class ManagementHistory {
     return logTimeMs;
   }
 
+  /** Returns the views that have had each object, in all shards. */
   Map<Integer, List<ViewSpan>> getViewsByObject() {
     return viewsByObject;
   }
 
-  public View getFinalView(int object) {
-    return requireNonNull(viewsByObject.get(object)).getLast().view();
+  List<ViewSpan> listViewsOfShard(int shard) {
+    return viewsByShard.getOrDefault(shard, List.of());
+  }
+
+  /** Returns the last view of each shard. */
+  public List<View> listFinalViews() {
+    return viewsByShard.values().stream().map(spans -> spans.getLast().view()).toList();
   }
 
   public SortedSet<String> getExcludedDomains() {
@@ -105,11 +119,13 @@ public final class ManagementHistory {
         .collect(Collectors.toSet());
   }
 
+  /** Counts a member once for each of its objects, so that a split does not change the count. */
   int countLiveReplicas(long timeMs) {
-    return viewsByObject.values().stream()
+    return viewsByShard.values().stream()
         .flatMap(List::stream)
         .filter(span -> span.startMs() <= timeMs && timeMs < span.endMs())
-        .mapToInt(span -> span.view().getMembersCount())
+        .mapToInt(
+            span -> span.view().getMembersCount() * Views.getObjects(span.view()).getObjectCount())
         .sum();
   }
 }

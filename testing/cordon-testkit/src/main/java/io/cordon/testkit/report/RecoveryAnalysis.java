@@ -1,5 +1,7 @@
 package io.cordon.testkit.report;
 
+import io.cordon.protocol.ObjectSet;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Removal;
@@ -32,7 +34,9 @@ public final class RecoveryAnalysis {
 
   /**
    * The consequences of one fault. {@code recoveryMs} is null while a vacancy is open, and {@code
-   * copiesRestoredMs} while an object has fewer complete copies than its copy count.
+   * copiesRestoredMs} while a shard has fewer complete copies than its copy count. {@code
+   * recoveryMs} ends at a log time, and {@code wallRecoveryMs} when the first client has a receipt
+   * of that log time or a later one.
    */
   public record Recovery(
       double faultAtMs,
@@ -40,17 +44,18 @@ public final class RecoveryAnalysis {
       int replicaCount,
       long convictionMs,
       @Nullable Long recoveryMs,
+      @Nullable Long wallRecoveryMs,
       @Nullable Long copiesRestoredMs,
       @Nullable Double affectedP99Ms) {}
 
   private static final class Conviction {
-    final int object;
+    final ObjectSet objects;
     final long timeMs;
     final @Nullable AppliedFault fault;
     long replacedMs = Long.MAX_VALUE;
 
-    Conviction(int object, long timeMs, @Nullable AppliedFault fault) {
-      this.object = object;
+    Conviction(ObjectSet objects, long timeMs, @Nullable AppliedFault fault) {
+      this.objects = objects;
       this.timeMs = timeMs;
       this.fault = fault;
     }
@@ -63,7 +68,7 @@ public final class RecoveryAnalysis {
   RecoveryAnalysis(ManagementHistory history, List<AppliedFault> faults) {
     this.history = history;
     this.faults = faults;
-    Map<Integer, Deque<Conviction>> vacanciesByObject = new HashMap<>();
+    Map<Integer, Deque<Conviction>> vacanciesByShard = new HashMap<>();
     for (ManagementRecord record : history.getRecords()) {
       if (!record.hasViewChange()) {
         continue;
@@ -71,10 +76,11 @@ public final class RecoveryAnalysis {
       View view = record.getViewChange().getView();
       long timeMs = record.getLogTimeMs();
       Deque<Conviction> vacancies =
-          vacanciesByObject.computeIfAbsent(view.getShard(), _ -> new ArrayDeque<>());
+          vacanciesByShard.computeIfAbsent(view.getShard(), _ -> new ArrayDeque<>());
       for (Removal removal : record.getViewChange().getRemovalsList()) {
         if (!PLANNED_CAUSES.contains(removal.getCause())) {
-          vacancies.addLast(new Conviction(view.getShard(), timeMs, findFault(removal, timeMs)));
+          vacancies.addLast(
+              new Conviction(Views.getObjects(view), timeMs, findFault(removal, timeMs)));
           convictions.add(vacancies.getLast());
         }
       }
@@ -101,7 +107,9 @@ public final class RecoveryAnalysis {
           caused.stream().mapToLong(conviction -> conviction.replacedMs).max().orElseThrow();
       Latency affected =
           requests.computeLatency(
-              caused.stream().map(conviction -> conviction.object).collect(Collectors.toSet()),
+              caused.stream()
+                  .flatMap(conviction -> conviction.objects.streamObjects().boxed())
+                  .collect(Collectors.toSet()),
               fault.timeNs(),
               HistoryClock.addMillis(fault.timeNs(), AFFECTED_WINDOW_MS));
       recoveries.add(
@@ -111,6 +119,9 @@ public final class RecoveryAnalysis {
               caused.size(),
               caused.getFirst().timeMs - fault.getTimeMs(),
               replacedMs == Long.MAX_VALUE ? null : replacedMs - fault.getTimeMs(),
+              requests.findFirstReceiptNs(replacedMs) instanceof Long receiptNs
+                  ? (receiptNs - fault.timeNs()) / HistoryClock.NANOS_PER_MILLI
+                  : null,
               computeCopiesRestoredMs(fault, caused.getLast().timeMs),
               affected == null ? null : affected.p99()));
     }
@@ -156,7 +167,7 @@ public final class RecoveryAnalysis {
       return false;
     }
     return switch (fault.action()) {
-      case HEAL, AWAIT_READY -> false;
+      case HEAL, AWAIT_READY, SPLIT -> false;
       case COMPROMISE -> true;
       case RESTART ->
           cause == Cause.CAUSE_RESIGNED || (cause != Cause.CAUSE_EXCLUDED && !followsKill(applied));

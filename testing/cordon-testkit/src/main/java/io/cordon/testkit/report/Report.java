@@ -23,6 +23,7 @@ public record Report(
     List<Violation> undecided,
     @JsonUnwrapped @Nullable Managers managers,
     @JsonUnwrapped @Nullable Run run,
+    List<RequestWindow> windows,
     List<Second> timeline) {
   private static final int MAX_PRINTED_FINDINGS = 20;
 
@@ -33,7 +34,11 @@ public record Report(
       SortedSet<String> excludedDomains,
       SortedSet<String> purgatoryHosts,
       SortedSet<Integer> capturedObjects,
+      SortedSet<String> correctPurgatoryHosts,
       List<Sanction> correctHostSanctions,
+      List<Split> splits,
+      @Nullable RequestWindow beforeFault,
+      @Nullable RequestWindow fromFault,
       List<HostileMemberStatistics> requestsByHostileMembers) {}
 
   /** From the manager processes. */
@@ -68,6 +73,14 @@ public record Report(
   public void printSummary(PrintWriter output) {
     printLoad(output);
     if (management != null) {
+      if (management.fromFault() instanceof RequestWindow window) {
+        output.printf(
+            "from the first fault on: %d of %d requests failed (%.3f%%); correct hosts in purgatory: %s%n",
+            window.requestsFailed(),
+            window.requestsSent(),
+            window.failedPercent(),
+            management.correctPurgatoryHosts());
+      }
       for (RecoveryAnalysis.Recovery recovery : management.recoveries()) {
         output.printf(
             "recovery: %s at %.0f ms convicted %d replicas, %s, %s%n",
@@ -76,7 +89,12 @@ public record Report(
             recovery.replicaCount(),
             recovery.recoveryMs() == null
                 ? "not all replaced"
-                : "replaced in " + recovery.recoveryMs() + " ms",
+                : "replaced in %d ms%s"
+                    .formatted(
+                        recovery.recoveryMs(),
+                        recovery.wallRecoveryMs() == null
+                            ? ""
+                            : " (" + recovery.wallRecoveryMs() + " ms by the wall clock)"),
             recovery.copiesRestoredMs() == null
                 ? "not all copies restored"
                 : "copies restored in " + recovery.copiesRestoredMs() + " ms");

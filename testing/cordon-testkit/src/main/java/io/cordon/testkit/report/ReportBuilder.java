@@ -3,11 +3,13 @@ package io.cordon.testkit.report;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.HistoryEntry;
 import io.cordon.testkit.check.Violation;
+import io.cordon.testkit.files.Fault;
 import io.cordon.testkit.load.HistoryClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +48,16 @@ public final class ReportBuilder {
     findings.violations().addAll(checker.findExcludedCorrectDomains());
     findings.violations().addAll(checker.findSignersOutsideViews(entries));
     RecoveryAnalysis recoveries = new RecoveryAnalysis(history, faults);
+    long startMs = getStartNs() / HistoryClock.NANOS_PER_MILLI;
+    List<Sanction> sanctions = Sanction.listForCorrectHosts(history, faults, startMs);
+    List<Split> splits = Split.listSplits(history, startMs);
+    checkSplits(splits, faults);
+    Long faultNs =
+        faults.stream()
+            .filter(applied -> applied.fault().action() != Fault.Action.AWAIT_READY)
+            .map(AppliedFault::timeNs)
+            .min(Long::compare)
+            .orElse(null);
     management =
         new Report.Management(
             recoveries.listRecoveries(timed),
@@ -53,9 +65,27 @@ public final class ReportBuilder {
             history.getExcludedDomains(),
             history.getPurgatoryHosts(),
             checker.findCapturedObjects(),
-            Sanction.listForCorrectHosts(
-                history, faults, getStartNs() / HistoryClock.NANOS_PER_MILLI),
+            sanctions.stream()
+                .filter(sanction -> sanction.object() == null)
+                .map(Sanction::host)
+                .collect(Collectors.toCollection(TreeSet::new)),
+            sanctions,
+            splits,
+            faultNs == null ? null : RequestWindow.summarizePeriod(timed, getStartNs(), faultNs),
+            faultNs == null ? null : RequestWindow.summarizePeriod(timed, faultNs, Long.MAX_VALUE),
             HostileMemberStatistics.computeStatistics(timed, checker, faults));
+  }
+
+  /** A run in which a scheduled split did not happen has not tested it. */
+  private void checkSplits(List<Split> splits, List<AppliedFault> faults) {
+    long expectedCount = faults.stream().filter(applied -> applied.fault().split() != null).count();
+    long completedCount = splits.stream().filter(split -> split.quorumMs() != null).count();
+    if (completedCount < expectedCount) {
+      String detail =
+          "%d of %d scheduled splits gave their child a quorum"
+              .formatted(completedCount, expectedCount);
+      findings.undecided().add(new Violation("shards", null, detail));
+    }
   }
 
   public void setUsage(ProcessUsage usage) {
@@ -86,6 +116,7 @@ public final class ReportBuilder {
                 usage.maxRssMib(),
                 usage.signatureVerifications()),
         run,
+        RequestWindow.listSteps(timed),
         buildTimeline());
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.testkit.report;
 
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
@@ -13,7 +14,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A host's entry into purgatory or, with an {@code object}, the conviction of its replica. */
+/**
+ * A host's entry into purgatory or, with the first {@code object} of a shard, the conviction of its
+ * replica.
+ */
 public record Sanction(long atMs, String host, @Nullable Integer object, String cause) {
   private static final Set<Cause> VOLUNTARY_CAUSES =
       Set.of(Cause.CAUSE_DISPLACED, Cause.CAUSE_OPERATOR, Cause.CAUSE_RESIGNED);
@@ -64,7 +68,7 @@ public record Sanction(long atMs, String host, @Nullable Integer object, String 
             new Sanction(
                 atMs,
                 history.getHostName(removal.getMember().getHost()),
-                record.getViewChange().getView().getShard(),
+                Views.getObjects(record.getViewChange().getView()).getFirstObject(),
                 formatCause(removal.getCause())));
       }
     }

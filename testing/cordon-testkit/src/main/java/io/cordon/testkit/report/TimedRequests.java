@@ -40,6 +40,18 @@ public final class TimedRequests {
     return entriesByObject;
   }
 
+  /**
+   * Returns when the first receipt with a log time from {@code logTimeMs} on arrived, or null. The
+   * log had committed that log time by then.
+   */
+  @Nullable Long findFirstReceiptNs(long logTimeMs) {
+    return entries.stream()
+        .filter(entry -> entry.execution() != null && entry.getExecution().logTimeMs() >= logTimeMs)
+        .map(HistoryEntry::completeNs)
+        .min(Long::compare)
+        .orElse(null);
+  }
+
   /** Returns the latency of the requests to {@code objects} that were scheduled in a window. */
   @Nullable Latency computeLatency(Set<Integer> objects, long fromNs, long toNs) {
     return Latency.computeLatency(

@@ -2,6 +2,7 @@ package io.cordon.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.TextFormat;
 import io.cordon.testkit.files.Fault;
 import io.cordon.testkit.files.Json;
 import io.cordon.testkit.load.HistoryClock;
@@ -125,6 +126,10 @@ final class FaultInjector {
     }
   }
 
+  List<Fault> getSchedule() {
+    return faults;
+  }
+
   List<AppliedFault> getAppliedFaults() {
     return applied;
   }
@@ -185,6 +190,7 @@ final class FaultInjector {
           host.diskFull = true;
         }
       }
+      case SPLIT -> {} // ShardSplitter submits it, so that waiting for the log delays no fault.
       case AWAIT_READY -> ClusterProcesses.waitUntilReady(targets);
       case LIMIT_CPU -> CpuAffinity.limitProcesses(ClusterProcesses.listProcesses(targets));
     }
@@ -250,6 +256,10 @@ final class FaultInjector {
           case PAUSE, FILL_DISK, LIMIT_CPU -> " for " + fault.durationMs() + " ms";
           case PARTITION -> fault.oneWay() ? ", one way" : "";
           case COMPROMISE -> " as " + String.join(",", fault.behaviors());
+          case SPLIT ->
+              TextFormat.printer()
+                  .emittingSingleLine(true)
+                  .printToString(requireNonNull(fault.split()));
           case KILL, HEAL, AWAIT_READY -> "";
         };
     return "%.1f s: %s %s%s"

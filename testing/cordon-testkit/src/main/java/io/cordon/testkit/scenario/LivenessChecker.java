@@ -2,6 +2,7 @@ package io.cordon.testkit.scenario;
 
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Genesis;
@@ -13,7 +14,6 @@ import io.cordon.testkit.load.LoadRunner;
 import io.cordon.testkit.report.ManagementHistory;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,9 @@ final class LivenessChecker {
     this.maxFaulty = Quorums.getMaxFaulty(genesis.getMembership().getDomainsCount());
   }
 
-  /** Waits until every group is full of reachable members, for at most 30 s. */
+  /**
+   * Waits until every group is full of reachable members and no split is pending, for at most 30 s.
+   */
   void waitForRecoveries(CordonClient client) throws InterruptedException {
     long deadlineNs = HistoryClock.addMillis(HistoryClock.getTimeNs(), RECOVERY_LIMIT_MS);
     // Until the suspicion timeout has passed, full groups do not show that a fault was harmless.
@@ -62,16 +64,17 @@ final class LivenessChecker {
     if (history == null) {
       return result;
     }
-    for (int object = 0; object < genesis.getObjectsCount(); object++) {
-      View view = history.getFinalView(object);
+    for (View view : history.listFinalViews()) {
+      ObjectSet objects = Views.getObjects(view);
       List<LocalHost> members =
           history.getMemberNames(view).stream().map(cluster::getHost).toList();
-      if (readBack.unreadObjects().contains(object)
-          && faults.countImpairedDomains() <= maxFaulty
+      if (faults.countImpairedDomains() <= maxFaulty
           && members.stream().filter(LocalHost::isHealthy).count() >= Views.getQuorum(view)) {
         String detail =
             "the read-back failed although the log and the group have healthy quorums, so a lost write would not be seen";
-        result.undecided().add(new Violation("P1", object, detail));
+        readBack.unreadObjects().stream()
+            .filter(objects::contains)
+            .forEach(object -> result.undecided().add(new Violation("P1", object, detail)));
       }
       for (LocalHost member : members) {
         if (faults.getMaxImpairedDomainCount() <= maxFaulty
@@ -82,7 +85,7 @@ final class LivenessChecker {
               .add(
                   new Violation(
                       "P4",
-                      object,
+                      objects.getFirstObject(),
                       member.getName() + " is still a member 30 s after it was killed"));
         }
       }
@@ -98,12 +101,12 @@ final class LivenessChecker {
       return false;
     }
     List<LocalHost> hosts = cluster.getHosts();
-    return IntStream.range(0, genesis.getObjectsCount())
-        .mapToObj(state::getView)
-        .allMatch(
-            view ->
-                view.getMembersCount() >= view.getReplicaCount()
-                    && view.getMembersList().stream()
-                        .allMatch(member -> hosts.get(member.getHost()).isReachable()));
+    return state.getGlobalState().getSplitRequestsCount() == 0
+        && state.listViews().stream()
+            .allMatch(
+                view ->
+                    view.getMembersCount() >= view.getReplicaCount()
+                        && view.getMembersList().stream()
+                            .allMatch(member -> hosts.get(member.getHost()).isReachable()));
   }
 }

@@ -162,7 +162,8 @@ public final class Scenario {
       injector.copyOldDisks();
       progress.accept("sending " + load.getTimedCount() + " timed requests");
       memory.startSampling(options.memoryIntervalSeconds);
-      double maxSendLagMs = runTimedPhase(load, injector, monitor);
+      double maxSendLagMs =
+          runTimedPhase(load, injector, new ShardSplitter(client, directory), monitor);
       progress.accept("waiting for recoveries");
       LivenessChecker liveness = new LivenessChecker(cluster, injector, genesis);
       liveness.waitForRecoveries(client);
@@ -177,9 +178,10 @@ public final class Scenario {
     }
   }
 
-  private double runTimedPhase(LoadRunner load, FaultInjector injector, UsageMonitor monitor)
+  private double runTimedPhase(
+      LoadRunner load, FaultInjector injector, ShardSplitter splitter, UsageMonitor monitor)
       throws IOException, InterruptedException {
-    ExecutorService executor = Executors.newSingleThreadExecutor();
+    ExecutorService executor = Executors.newCachedThreadPool();
     try {
       monitor.startMeasurement();
       long startNs = HistoryClock.getTimeNs();
@@ -189,9 +191,16 @@ public final class Scenario {
                 injector.runSchedule(startNs);
                 return null;
               });
+      Future<?> splits =
+          executor.submit(
+              () -> {
+                splitter.runSchedule(injector.getSchedule(), startNs);
+                return null;
+              });
       double maxSendLagMs = load.runTimed(startNs, options.maxOutstanding);
       monitor.finishMeasurement();
       schedule.get();
+      splits.get();
       return maxSendLagMs;
     } catch (ExecutionException e) {
       throw new IOException("a fault could not be applied: " + e.getMessage(), e);
@@ -230,6 +239,9 @@ public final class Scenario {
               options.objectCount,
               options.replicaCounts,
               clientCount);
+      if (options.shardCount != null) {
+        spec.setShardCount(options.shardCount);
+      }
       spec.setClientRateLimit(CLIENT_RATE_LIMIT);
       spec.addMaintenanceClients();
       spec.setPinnedDomains(options.pinnedDomains);

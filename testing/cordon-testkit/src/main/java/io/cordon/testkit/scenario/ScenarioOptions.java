@@ -26,6 +26,9 @@ public final class ScenarioOptions {
   @Option(names = "--objects", required = true, paramLabel = "N", description = "Objects.")
   public int objectCount;
 
+  @Option(names = "--shards", paramLabel = "N", description = "Default: as for cordon init.")
+  public @Nullable Integer shardCount;
+
   @Option(
       names = "--replicas",
       required = true,

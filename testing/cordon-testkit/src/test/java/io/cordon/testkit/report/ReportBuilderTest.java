@@ -84,8 +84,8 @@ class ReportBuilderTest {
     Report report = buildReport();
     assertThat(report.management().recoveries())
         .containsExactly(
-            new RecoveryAnalysis.Recovery(1000, "kill", 1, 4000, 4400L, null, 70.0),
-            new RecoveryAnalysis.Recovery(3000, "kill", 1, 4000, null, null, 20.0));
+            new RecoveryAnalysis.Recovery(1000, "kill", 1, 4000, 4400L, 6020L, null, 70.0),
+            new RecoveryAnalysis.Recovery(3000, "kill", 1, 4000, null, null, null, 20.0));
     assertThat(report.management().unattributedConvictions()).isEqualTo(1);
     assertThat(report.timeline())
         .extracting(Report.Second::liveReplicaCount)
@@ -219,7 +219,7 @@ class ReportBuilderTest {
     List<String> hosts = IntStream.of(domains).mapToObj(domain -> "d0" + domain + "-h00").toList();
     faults.add(
         new AppliedFault(
-            new Fault(atMs, action, hosts, Fault.Disk.KEEP, 0, false, List.of()), atMs * NS));
+            new Fault(atMs, action, hosts, Fault.Disk.KEEP, 0, false, List.of(), null), atMs * NS));
   }
 
   private void addView(long timeMs, List<Integer> domains, int removedDomain, Cause cause) {
