@@ -5,6 +5,7 @@ import io.cordon.setup.ClusterDirectory;
 import io.cordon.setup.ClusterInitializer;
 import io.cordon.setup.ClusterSpec;
 import io.cordon.setup.Endpoint;
+import io.cordon.setup.GenesisBuilder;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.preload.Preload;
 import io.cordon.testkit.scenario.Scenario;
@@ -112,6 +113,8 @@ final class InitHostsCommand implements Callable<Integer> {
         spec.setShardCount(shardCount);
       }
       labelSites(spec, endpoints.size() / hostsPerDomain);
+      spec.setInitialShardRoots(
+          preload.computeShardRoots(GenesisBuilder.buildGenesis(spec).genesis()));
       ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory.path);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());

@@ -2,8 +2,8 @@ package io.cordon.testkit;
 
 import io.cordon.cluster.state.Placement;
 import io.cordon.manager.HostDirectory;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.proto.View;
 import io.cordon.testkit.preload.Preload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,16 +40,15 @@ final class PreloadCommand implements Callable<Integer> {
     Preload preload = Preload.readPreload(preloadDirectory, directory.getGenesis());
     int host = directory.getConfig().host();
     Placement placement = Placement.createPlacement(directory.getGenesis());
-    List<Integer> objects =
-        placement.getInitialViews().stream()
+    List<InitialShard> shards =
+        InitialShard.listShards(directory.getGenesis()).stream()
             .filter(
-                view ->
-                    placement.listInitialHolders(view.getShard()).stream()
+                shard ->
+                    placement.listInitialHolders(shard.shard()).stream()
                         .anyMatch(member -> member.getHost() == host))
-            .map(View::getShard)
             .toList();
-    preload.writeStates(preloadDirectory, objects, directory.getInitialStateDirectory());
-    output.printProgress("wrote objects " + objects);
+    preload.writeStates(preloadDirectory, shards, directory.getInitialStateDirectory());
+    output.printProgress("wrote shards " + shards.stream().map(InitialShard::shard).toList());
     return 0;
   }
 }

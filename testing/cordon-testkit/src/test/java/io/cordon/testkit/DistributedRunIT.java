@@ -56,7 +56,10 @@ class DistributedRunIT {
     JsonNode report = readReport();
     // The ramp has 100 of the 500 requests on average, and is not measured.
     assertThat(report.get("requests_sent").asInt()).isBetween(350, 450);
-    assertThat(report.at("/timeline/0/live_replica_count").asInt()).isEqualTo(8);
+    assertThat(report.at("/timeline/0/live_replica_count").asInt()).isEqualTo(6 * 4);
+    assertThat(report.at("/splits/0/objects").asText()).isEqualTo("1-2");
+    assertThat(report.at("/from_fault/requests_sent").asInt())
+        .isBetween(1, report.get("requests_sent").asInt());
     assertThat(report.get("signature_verifications").asLong()).isPositive();
     assertThat(report.at("/read_back/certified").asInt())
         .isPositive()
@@ -97,16 +100,18 @@ class DistributedRunIT {
         """
         {"at_ms":2500,"action":"pause","targets":["d02"],"duration_ms":200}
         {"at_ms":3000,"action":"compromise","targets":["d02"],"behavior":"false-accuse"}
+        {"at_ms":3500,"action":"split","shard":0}
         """);
     waitForSuccess(
         startProcess(
             System.getProperty("cordon.root") + "/bin/package-testkit", "--no-aot-cache kit"));
     assertThat(
             runCommand(
-                "generate-preload --prescriptions 5000 --objects 2 --pharmacies 10 --output DIR/preload"))
+                "generate-preload --prescriptions 5000 --objects 6 --pharmacies 10 --output DIR/preload"))
         .isZero();
     waitForSuccess(
-        startScript("init --hosts hosts.txt --hosts-per-domain 1 --replicas 4 --preload preload"));
+        startScript(
+            "init --hosts hosts.txt --hosts-per-domain 1 --replicas 4 --shards 2 --sites 2 --preload preload"));
     byte[] genesis = Files.readAllBytes(directory.resolve("cluster/genesis.json"));
     String digest =
         HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(genesis), 0, 8);

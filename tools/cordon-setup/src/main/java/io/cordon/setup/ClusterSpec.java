@@ -68,6 +68,7 @@ public final class ClusterSpec {
   List<Integer> replicaCounts = List.of();
   List<String> pinnedDomains = List.of();
   List<ByteString> initialStateRoots = List.of();
+  List<ByteString> initialShardRoots = List.of();
   long minLogTimeMs;
   long confirmedTimeMs;
   List<ByteString> retiredKeys = List.of();
@@ -166,6 +167,12 @@ public final class ClusterSpec {
           "there are %d initial state roots for %d objects".formatted(roots.size(), objectCount));
     }
     initialStateRoots = List.copyOf(roots);
+    return this;
+  }
+
+  /** Sets the root of each shard's state at height 0, for a genesis file that lists shards. */
+  public ClusterSpec setInitialShardRoots(List<ByteString> roots) {
+    initialShardRoots = List.copyOf(roots);
     return this;
   }
 

@@ -135,11 +135,22 @@ public final class GenesisBuilder {
   }
 
   private List<ShardSpec> buildShardSpecs(List<ObjectSet> shards) {
-    return shards.size() == spec.objectCount
-        ? List.of()
-        : shards.stream()
-            .map(shard -> ShardSpec.newBuilder().addAllObjectRanges(shard.encodeRanges()).build())
-            .toList();
+    if (shards.size() == spec.objectCount) {
+      return List.of();
+    }
+    List<ByteString> roots = spec.initialShardRoots;
+    if (!roots.isEmpty() && roots.size() != shards.size()) {
+      throw new IllegalArgumentException(
+          "there are %d initial state roots for %d shards".formatted(roots.size(), shards.size()));
+    }
+    return IntStream.range(0, shards.size())
+        .mapToObj(
+            shard ->
+                ShardSpec.newBuilder()
+                    .addAllObjectRanges(shards.get(shard).encodeRanges())
+                    .setInitialStateRoot(roots.isEmpty() ? ByteString.EMPTY : roots.get(shard))
+                    .build())
+        .toList();
   }
 
   private Parameters buildParameters(int shardCount) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.InitialShard;
+import io.cordon.protocol.proto.Genesis;
 import io.cordon.testkit.TestGenesis;
 import io.cordon.testkit.generate.Population;
 import java.io.IOException;
@@ -18,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class PreloadTest {
   private static final Population POPULATION = new Population(3_000, 10, 7, true);
 
+  private static final List<InitialShard> OBJECT_SHARDS =
+      InitialShard.listShards(TestGenesis.createGenesis(3));
+
   @TempDir Path directory;
   private Preload preload;
 
@@ -28,7 +33,7 @@ class PreloadTest {
 
   @Test
   void storesEveryPrescriptionOnceInAboutThreeHundredBytes() throws IOException {
-    Preload.readPreload(directory).writeStates(directory, List.of(0, 1, 2), directory);
+    Preload.readPreload(directory).writeStates(directory, OBJECT_SHARDS, directory);
     long entryCount = 0;
     long byteCount = 0;
     for (int object = 0; object < 3; object++) {
@@ -43,10 +48,29 @@ class PreloadTest {
   }
 
   @Test
+  void aShardsFileHasTheStatesOfItsObjectsUnderTheComputedRoot() throws IOException {
+    Genesis.Builder genesis = TestGenesis.createGenesis(3);
+    genesis.addShardsBuilder().addAllObjectRanges(List.of(1, 2));
+    genesis.addShardsBuilder().addAllObjectRanges(List.of(0, 1, 2, 3));
+
+    preload.writeStates(directory, InitialShard.listShards(genesis).subList(1, 2), directory);
+
+    ObjectState state =
+        StateFile.readState(
+            directory.resolve("shard-1.state"), preload.computeShardRoots(genesis.build()).get(1));
+    for (int object : List.of(0, 2)) {
+      assertThat(state.getObjectState(object).getRoot())
+          .isEqualTo(preload.parseStateRoots().get(object));
+    }
+    assertThat(state.getObjectState(1).getEntryCount()).isZero();
+    assertThat(directory.resolve("shard-0.state")).doesNotExist();
+  }
+
+  @Test
   void writesTheSameStateWithoutTheIndex() throws IOException {
-    preload.writeStates(directory, List.of(1), directory.resolve("indexed"));
+    preload.writeStates(directory, OBJECT_SHARDS.subList(1, 2), directory.resolve("indexed"));
     Files.delete(directory.resolve("object-1.ranks"));
-    preload.writeStates(directory, List.of(1), directory.resolve("scanned"));
+    preload.writeStates(directory, OBJECT_SHARDS.subList(1, 2), directory.resolve("scanned"));
     assertThat(directory.resolve("scanned/object-1.state"))
         .hasSameBinaryContentAs(directory.resolve("indexed/object-1.state"));
   }
@@ -54,7 +78,7 @@ class PreloadTest {
   @Test
   void refusesAnIncompleteIndexAndAnotherGenesis() throws IOException {
     Files.write(directory.resolve("object-1.ranks"), new byte[0]);
-    assertThatThrownBy(() -> preload.writeStates(directory, List.of(1), directory))
+    assertThatThrownBy(() -> preload.writeStates(directory, OBJECT_SHARDS.subList(1, 2), directory))
         .hasMessageContaining("does not have the root");
     assertThatThrownBy(() -> Preload.readPreload(directory, TestGenesis.createGenesis(3).build()))
         .hasMessageContaining("differ from the genesis");
