@@ -260,6 +260,10 @@ final class ClusterQueries {
     return fetchHistory(deadline, /* known= */ null, _ -> true);
   }
 
+  History fetchLaterHistory(VerifiedState known, Deadline deadline) throws IOException {
+    return fetchHistory(deadline, new History(known, List.of()), _ -> true);
+  }
+
   /** Verifies the records since the previous call, and keeps only operator changes. */
   History fetchOperatorChanges(Deadline deadline) throws IOException {
     History history =

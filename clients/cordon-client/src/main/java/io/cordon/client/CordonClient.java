@@ -330,6 +330,14 @@ public final class CordonClient implements AutoCloseable {
     return queries.fetchHistory(new Deadline(timeoutMs));
   }
 
+  /**
+   * Returns only the records after {@code known}, or all of them if the history does not continue
+   * that state's.
+   */
+  public History fetchLaterHistory(VerifiedState known, long timeoutMs) throws IOException {
+    return queries.fetchLaterHistory(known, new Deadline(timeoutMs));
+  }
+
   /** Returns each reachable active host's uncertified account of itself, by host index. */
   public Map<Integer, HostStatus> queryHosts(long timeoutMs) throws IOException {
     return queries.queryHosts(new Deadline(timeoutMs));

@@ -33,7 +33,7 @@ public record ClusterOverview(
     List<Recovery> recoveries,
     ActivityReports activity) {
 
-  /** A change of the cluster state. {@code subjects} names its hosts, domains or shards. */
+  /** A change of the cluster state. {@code subjects} names its hosts, domains or objects. */
   public record Event(long logTimeMs, EventKind kind, List<String> subjects) {}
 
   /** The messages are also those of the log, where operators match on them. */
@@ -49,6 +49,7 @@ public record ClusterOverview(
     DRAIN_ENDED("drain ended", "hosts", false),
     QUORUM_LOST("quorum lost", "objects", true),
     QUORUM_RESTORED("quorum restored", "objects", false),
+    SHARD_SPLIT("objects split off", "objects", false),
     LOG_STALLED("log stalled", "domains", true),
     LOG_RESUMED("log resumed", "duration", false),
     VALIDATOR_CHANGED("validator changed", "hosts", false),

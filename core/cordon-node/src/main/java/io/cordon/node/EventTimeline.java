@@ -4,6 +4,7 @@ import io.cordon.node.ClusterOverview.Event;
 import io.cordon.node.ClusterOverview.EventKind;
 import io.cordon.node.ClusterOverview.Recovery;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -16,9 +17,9 @@ import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -42,7 +43,7 @@ final class EventTimeline {
   private final LocalClusterState clusterState;
   private final Deque<Event> events = new ArrayDeque<>();
   private final Deque<Recovery> recoveries = new ArrayDeque<>();
-  private final View[] views;
+  private final Map<Integer, View> viewsByShard = new HashMap<>();
   private final BitSet degradedShards = new BitSet();
   private final BitSet shardsWithoutQuorum = new BitSet();
   private final BitSet recoveringDomains = new BitSet();
@@ -54,11 +55,9 @@ final class EventTimeline {
   private long recoveryStartMs;
   private int lostReplicaCount;
 
-  EventTimeline(LocalClusterState clusterState, int shardCount) {
+  EventTimeline(LocalClusterState clusterState) {
     this.clusterState = clusterState;
     roster = clusterState.getRoster();
-    views = new View[shardCount];
-    Arrays.fill(views, View.getDefaultInstance());
   }
 
   /** Call this after {@code update} is applied to the view. */
@@ -169,7 +168,7 @@ final class EventTimeline {
   private void compareViews(ClusterUpdate update) {
     if (update.getFull()) {
       // The host has missed commits, so it does not know when members left and joined.
-      Arrays.fill(views, View.getDefaultInstance());
+      viewsByShard.clear();
       recoveringDomains.clear();
       lostReplicaCount = 0;
     }
@@ -179,13 +178,18 @@ final class EventTimeline {
     BitSet previousWithoutQuorum = (BitSet) shardsWithoutQuorum.clone();
     for (GroupUpdate group : update.getGroupsList()) {
       if (group.hasGroup()) {
-        replaceView(group.getHead().getShard(), group.getGroup().getView());
+        int shard = group.getHead().getShard();
+        View view = group.getGroup().getView();
+        if (!update.getFull() && !viewsByShard.containsKey(shard)) {
+          addEvent(EventKind.SHARD_SPLIT, List.of(Views.getObjects(view).toString()));
+        }
+        replaceView(shard, view);
       }
     }
     addDifference(
-        EventKind.QUORUM_LOST, shardsWithoutQuorum, previousWithoutQuorum, Integer::toString);
+        EventKind.QUORUM_LOST, shardsWithoutQuorum, previousWithoutQuorum, this::formatObjects);
     addDifference(
-        EventKind.QUORUM_RESTORED, previousWithoutQuorum, shardsWithoutQuorum, Integer::toString);
+        EventKind.QUORUM_RESTORED, previousWithoutQuorum, shardsWithoutQuorum, this::formatObjects);
     if (lostReplicaCount > 0 && degradedShards.isEmpty()) {
       finishRecovery();
     }
@@ -194,15 +198,26 @@ final class EventTimeline {
   private void replaceView(int shard, View current) {
     boolean degraded = current.getMembersCount() < current.getReplicaCount();
     degradedShards.set(shard, degraded);
-    shardsWithoutQuorum.set(shard, !Views.hasQuorum(current));
-    for (Member member : views[shard].getMembersList()) {
+    shardsWithoutQuorum.set(
+        shard,
+        !Views.hasQuorum(current)
+            && !PendingSplits.isForming(globalState, current, clusterState.getLogTimeMs()));
+    for (Member member : getView(shard).getMembersList()) {
       if (Views.findByReplicaId(current.getMembersList(), member.getReplicaId()) == null
           && (degraded || isConvicted(member.getHost()))) {
         lostReplicaCount++;
         recoveringDomains.set(member.getDomain());
       }
     }
-    views[shard] = current;
+    viewsByShard.put(shard, current);
+  }
+
+  private View getView(int shard) {
+    return viewsByShard.getOrDefault(shard, View.getDefaultInstance());
+  }
+
+  private String formatObjects(int shard) {
+    return Views.getObjects(getView(shard)).toString();
   }
 
   private boolean isConvicted(int host) {

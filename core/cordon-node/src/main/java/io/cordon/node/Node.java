@@ -81,7 +81,7 @@ public final class Node implements EventHandler {
     this.context = context;
     Wiring wiring = new Wiring();
     clusterState = new LocalClusterState(context.cluster());
-    timeline = new EventTimeline(clusterState, context.cluster().getObjectCount());
+    timeline = new EventTimeline(clusterState);
     standby = new Standby(context, clusterState, wiring::submitAccusation, applicationDecorator);
     feed = new FeedSubscriber(context, clusterState, standby::getRoster, wiring);
     clockMonitor = new ClockMonitor(context.environment(), clusterState, feed::sendOrderQuery);

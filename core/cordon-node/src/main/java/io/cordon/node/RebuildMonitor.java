@@ -164,7 +164,11 @@ final class RebuildMonitor {
     if (placement == null) {
       placement = Placement.createTrustedPlacement(context.cluster().getGenesis());
     }
-    return placement.computeRanking(shard, clusterState.getRoster().getDomainCount());
+    // A child of a split has the ranking of the genesis file's shard that had its objects.
+    int firstObject = clusterState.getShardMap().getObjects(shard).getFirstObject();
+    return placement.computeRanking(
+        context.cluster().createInitialShardMap().getShardOf(firstObject),
+        clusterState.getRoster().getDomainCount());
   }
 
   private static boolean isCaughtUp(Member learner, List<ReplicaStatus> replicas) {

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 
 class EventTimelineTest {
   private final TestCluster cluster =
-      TestCluster.newBuilder().setDomains(7, 1).setObjects(1, 4).build();
+      TestCluster.newBuilder().setDomains(7, 1).setObjects(2, 4).setShardCount(1).build();
   private final LocalClusterState clusterState = new LocalClusterState(cluster.getIdentity());
-  private final EventTimeline timeline = new EventTimeline(clusterState, 1);
+  private final EventTimeline timeline = new EventTimeline(clusterState);
 
   @BeforeEach
   void applyFirstState() {
@@ -95,6 +95,26 @@ class EventTimelineTest {
     assertThat(timeline.listEvents().getFirst().logTimeMs())
         .as("time of the purgatory")
         .isEqualTo(20);
+  }
+
+  @Test
+  void aSplitIsOneEventAndItsFormingChildLosesNoQuorum() {
+    GlobalState.Builder globalState = createPurgatory(6);
+    globalState.addSplitRequestsBuilder().addAllObjectRanges(List.of(1, 2));
+    ClusterUpdate.Builder update = createViewUpdate(0, 1, 2, 3).setGlobalState(globalState);
+    update.getGroupsBuilder(0).getGroupBuilder().getViewBuilder().addAllObjectRanges(List.of(0, 1));
+    GroupUpdate.Builder child = update.addGroupsBuilder().setPlacementChanged(true);
+    child.getHeadBuilder().setShard(1);
+    child
+        .getGroupBuilder()
+        .getViewBuilder()
+        .setShard(1)
+        .setReplicaCount(4)
+        .addAllObjectRanges(List.of(1, 2));
+
+    applyUpdate(update);
+
+    assertThat(listEvents()).containsExactly("objects split off [1]");
   }
 
   private List<String> listEvents() {

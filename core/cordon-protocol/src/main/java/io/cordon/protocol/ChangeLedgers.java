@@ -114,6 +114,7 @@ public final class ChangeLedgers {
       case ABANDON_HEIGHTS -> Stream.of("object " + action.getAbandonHeights().getObject());
       case FREEZE_OBJECT -> Stream.of("object " + action.getFreezeObject());
       case UNFREEZE_OBJECT -> Stream.of("object " + action.getUnfreezeObject());
+      case SET_SITE -> Stream.of("domain " + action.getSetSite().getDomain());
       case SPLIT_SHARD -> Stream.of("the shards");
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY ->
           ClientActions.findClient(action).stream().map(client -> "client " + client.getName());

@@ -84,6 +84,9 @@ public final class Limits {
   /** The time that a submitter of a change allows a host to receive and sync a certified state. */
   public static final long STATE_PROOF_TRANSFER_MS = 1_000;
 
+  /** The bound of {@code Domain.site} in the schema. */
+  public static final int MAX_SITE_BYTES = 64;
+
   /** A disk or a heap that is this full causes a warning. */
   public static final int RESOURCE_WARNING_PERCENT = 85;
 

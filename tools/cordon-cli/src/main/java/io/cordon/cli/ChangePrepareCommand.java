@@ -4,7 +4,9 @@ import io.cordon.client.CordonClient;
 import io.cordon.operations.change.ChangeChecks;
 import io.cordon.operations.change.ChangeFiles;
 import io.cordon.operations.change.ChangePreparer;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.setup.ClientKeyDirectory;
+import io.cordon.setup.ObjectLists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,11 +52,10 @@ final class ChangePrepareCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-loss",
-      split = ",",
-      paramLabel = "OBJECT",
+      paramLabel = "OBJECTS",
       description =
-          "Accept the loss of these objects' writes: skip the waits and limits of a removal, allow fewer than f + 2 copies, and serve although f domains hold every copy.")
-  List<Integer> allowedLossObjects = new ArrayList<>();
+          "Accept the loss of the writes of these objects, such as 0-14,17, which must be whole shards: skip the waits and limits of a removal, allow fewer than f + 2 copies, and serve although f domains hold every copy.")
+  List<String> allowedLossLists = new ArrayList<>();
 
   @Option(
       names = "--previous-retention-ms",
@@ -96,7 +97,16 @@ final class ChangePrepareCommand implements Callable<Integer> {
                   actionsFile,
                   keys,
                   new ChangePreparer.Options(
-                      validHours, allowsStall, allowedLossObjects, previousRetentionMs))));
+                      validHours,
+                      allowsStall,
+                      parseAllowedLoss(client.getCluster().getObjectCount()),
+                      previousRetentionMs))));
     }
+  }
+
+  private ObjectSet parseAllowedLoss(int objectCount) {
+    return allowedLossLists.isEmpty()
+        ? ObjectSet.ofRange(0, 0)
+        : ObjectLists.parseObjects("--allow-loss", String.join(",", allowedLossLists), objectCount);
   }
 }

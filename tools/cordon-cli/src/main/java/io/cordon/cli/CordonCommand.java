@@ -53,6 +53,7 @@ public final class CordonCommand {
           EvidenceCommand.class,
           VerifyCommand.class,
           AuditCommand.class,
+          EventsCommand.class,
           ClientsCommand.class,
           ChangeCommand.class,
           EpochsCommand.class,

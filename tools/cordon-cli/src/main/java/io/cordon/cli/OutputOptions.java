@@ -30,8 +30,17 @@ final class OutputOptions {
 
   /** Prints one of many lines, and fails as soon as the output is lost. */
   void printJsonLine(JsonNode value) throws IOException {
+    printChecked(new String(Json.encodeTree(value), StandardCharsets.UTF_8));
+  }
+
+  /** As {@link #printJsonLine}, for text. */
+  void printTextLine(String line) throws IOException {
+    printChecked(line.replaceAll("\\p{Cc}", "?") + "\n");
+  }
+
+  private void printChecked(String text) throws IOException {
     PrintWriter output = command.commandLine().getOut();
-    output.print(new String(Json.encodeTree(value), StandardCharsets.UTF_8));
+    output.print(text);
     if (output.checkError()) {
       throw new IOException("stopped after a write error");
     }

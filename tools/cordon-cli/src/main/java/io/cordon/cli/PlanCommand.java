@@ -49,7 +49,10 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InvalidMessageException {
-    if (genesisFile != null && (specOptions.specFile != null || specOptions.hasCountOptions())) {
+    if (genesisFile != null
+        && (specOptions.specFile != null
+            || specOptions.hasCountOptions()
+            || specOptions.shardCount != null)) {
       throw new IllegalArgumentException("--genesis cannot be combined with a spec");
     }
     Genesis genesis =
@@ -68,7 +71,7 @@ final class PlanCommand implements Callable<Integer> {
             : IntStream.rangeClosed(1, Math.max(1, roster.getMaxFaulty())).boxed().toList();
     ObjectNode report =
         new PlanReport(roster, Placement.createPlacement(genesis)).buildReport(sizes, exhaustive);
-    ArrayNode warnings = report.putArray("warnings");
+    ArrayNode warnings = report.withArrayProperty("warnings");
     RequiredHolders.describeWaiver(genesis).ifPresent(warnings::add);
     output.printReport(report, PlanReport.formatReport(report));
     return CordonCommand.EXIT_SUCCESS;

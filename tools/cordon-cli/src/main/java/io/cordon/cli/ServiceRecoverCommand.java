@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "Write the operator change that restarts objects on which the service hangs, fails or diverges. It keeps every write that has a receipt, unless --assume-uncaptured or --trust-members is wrong.")
+        "Write the operator change that restarts the shards of objects on which the service hangs, fails or diverges. It keeps every write that has a receipt, unless --assume-uncaptured or --trust-members is wrong.")
 final class ServiceRecoverCommand implements Callable<Integer> {
   @Mixin GenesisOptions genesis;
   @Mixin ObjectOptions objectOptions;

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "top",
     description = {
-      "Show the busiest objects, clients and hosts, and the progress of a recovery.",
+      "Show the busiest objects, shards, clients and hosts, and the progress of a recovery.",
       "On a terminal it refreshes every 2 s until Ctrl-C. It needs the hosts' HTTP ports."
     })
 final class TopCommand implements Callable<Integer> {

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "wait",
     description = {
-      "Wait until every object serves with all the copies that fit, and every host is active and ready.",
+      "Wait until every object serves with all the copies that fit, no split is pending, and every host is active and ready.",
       "Exits 1 after the timeout, and says what is missing."
     })
 final class WaitCommand implements Callable<Integer> {

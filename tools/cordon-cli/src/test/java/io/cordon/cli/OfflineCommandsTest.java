@@ -29,6 +29,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OfflineCommandsTest {
   @TempDir Path directory;
@@ -209,6 +211,30 @@ class OfflineCommandsTest {
     assertThat(runCommand("plan --json --genesis %s/genesis.json", directory).parseJson())
         .isEqualTo(plan);
     assertThat(plan.at("/domains/3/replica_count").asInt()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void planSaysWhetherTheClusterSurvivesEachSite(int siteCount, boolean survives)
+      throws IOException {
+    StringBuilder inventory = new StringBuilder("domain,host,address,site\n");
+    for (int index = 0; index < 12; index++) {
+      inventory.append("d%d,h%1$d,10.0.0.%1$d,s%d\n".formatted(index, index % siteCount));
+    }
+    Files.writeString(directory.resolve("hosts.csv"), inventory);
+    Path spec =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "{objects: 20, shards: 4, replicas: 5, inventory: hosts.csv}");
+
+    ObjectNode plan = runCommand("plan --json -k 12 --spec %s", spec).assertExitCode(0).parseJson();
+
+    assertThat(plan.path("sites"))
+        .hasSize(siteCount)
+        .allMatch(site -> site.path("survives").asBoolean() == survives);
+    assertThat(plan.path("groups")).hasSize(20);
+    assertThat(plan.at("/exposure/0/captured/targeted_objects").asInt()).isEqualTo(20);
+    assertThat(plan.at("/exposure/0/captured/targeted_shards").asInt()).isEqualTo(4);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_U
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED;
 
 import io.cordon.protocol.ChangeHistoryWait;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeHistoryState;
@@ -14,17 +15,18 @@ import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,13 +36,14 @@ import java.util.stream.Stream;
 public final class ChangeHistoryCheck {
   private static final int MAX_NAMED_HOSTS = 20;
 
-  /** The objects that block a command for one reason, and the hosts that cause it. */
-  private record Blocker(String reason, SortedSet<Integer> objects, SortedSet<Integer> hosts) {
-    String formatMessage(Roster roster) {
+  /** The shards that block a command for one reason, and the hosts that cause it. */
+  private record Blocker(String reason, SortedSet<Integer> shards, SortedSet<Integer> hosts) {
+    String formatMessage(Roster roster, List<View> views) {
+      ObjectSet objects = collectObjects(views, shards);
       return "the change history of %d objects, such as object %d, %s %d hosts: %s"
           .formatted(
-              objects.size(),
-              objects.first(),
+              objects.getObjectCount(),
+              objects.getFirstObject(),
               reason,
               hosts.size(),
               hosts.stream()
@@ -53,19 +56,19 @@ public final class ChangeHistoryCheck {
   private final ChangeHistoryWait wait = new ChangeHistoryWait();
   private final IntPredicate isCheckedObject;
 
-  /** Hostile hosts can report objects that do not exist, which {@code isCheckedObject} excludes. */
+  /** A shard is checked if {@code isCheckedObject} matches one of its objects. */
   public ChangeHistoryCheck(IntPredicate isCheckedObject) {
     this.isCheckedObject = isCheckedObject;
   }
 
   /** Returns nothing if the history is stored without the hosts that match {@code isLeaving}. */
   public List<String> listBlockers(
-      Roster roster, Map<Integer, HostStatus> statuses, IntPredicate isLeaving) {
-    Blocker copying = findCopyingHosts(roster, groupCopies(statuses, isLeaving.negate()));
-    return copying.objects.isEmpty()
+      Roster roster, List<View> views, Map<Integer, HostStatus> statuses, IntPredicate isLeaving) {
+    Blocker copying = findCopyingHosts(roster, groupCopies(views, statuses, isLeaving.negate()));
+    return copying.shards.isEmpty()
         ? List.of()
         : List.of(
-            copying.formatMessage(roster)
+            copying.formatMessage(roster, views)
                 + "; if one never finishes, skip it with --ignore-host, and keep the disks of all other hosts");
   }
 
@@ -75,7 +78,7 @@ public final class ChangeHistoryCheck {
    */
   public List<String> listRemovalBlockers(
       Roster roster,
-      IntFunction<View> getView,
+      List<View> views,
       GlobalState globalState,
       Map<Integer, HostStatus> statuses,
       IntPredicate isRemoved) {
@@ -84,60 +87,67 @@ public final class ChangeHistoryCheck {
         .noneMatch(ChangeHistoryCheck::hasHistory)) {
       return List.of();
     }
-    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByObject =
-        groupCopies(statuses, isRemoved.negate());
-    Map<Integer, Map<Integer, ReplicaStatus>> removedCopies = groupCopies(statuses, isRemoved);
-    removedCopies.keySet().forEach(object -> copiesByObject.putIfAbsent(object, Map.of()));
-    Blocker copying = findCopyingHosts(roster, copiesByObject);
-    copiesByObject.values().removeIf(copies -> ChangeHistoryWait.hasCorrectCopy(roster, copies));
+    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByShard =
+        groupCopies(views, statuses, isRemoved.negate());
+    Map<Integer, Map<Integer, ReplicaStatus>> removedCopies =
+        groupCopies(views, statuses, isRemoved);
+    removedCopies.keySet().forEach(shard -> copiesByShard.putIfAbsent(shard, Map.of()));
+    Blocker copying = findCopyingHosts(roster, copiesByShard);
+    copiesByShard.values().removeIf(copies -> ChangeHistoryWait.hasCorrectCopy(roster, copies));
 
     List<Integer> silentHosts = listActiveHosts(roster, host -> !statuses.containsKey(host));
     List<Integer> removedHosts = listActiveHosts(roster, isRemoved);
     Blocker silent =
         createBlocker(
             "may be incomplete on members or learners that do not answer, on",
-            copiesByObject,
-            (object, _) ->
-                streamHolderHosts(getView.apply(object), Views.getLearners(globalState, object))
+            copiesByShard,
+            (shard, _) ->
+                streamHolderHosts(views.get(shard), Views.getLearners(globalState, shard))
                     .filter(host -> silentHosts.contains(host) && !isRemoved.test(host))
                     .toList());
     Blocker gaps =
         createBlocker(
             "has a gap, whose blocks may be only on",
-            copiesByObject,
-            (object, copies) ->
+            copiesByShard,
+            (shard, copies) ->
                 listGapSources(
                     copies.values(),
                     silentHosts,
                     removedHosts,
-                    removedCopies.getOrDefault(object, Map.of())));
+                    removedCopies.getOrDefault(shard, Map.of())));
 
     List<String> messages = new ArrayList<>();
-    SortedSet<Integer> objects = new TreeSet<>();
+    SortedSet<Integer> shards = new TreeSet<>();
     for (Blocker blocker : List.of(copying, silent, gaps)) {
-      if (!blocker.objects.isEmpty()) {
-        objects.addAll(blocker.objects);
-        messages.add(blocker.formatMessage(roster));
+      if (!blocker.shards.isEmpty()) {
+        shards.addAll(blocker.shards);
+        messages.add(blocker.formatMessage(roster, views));
       }
     }
     if (!messages.isEmpty()) {
       messages.add(
           "a removed host may have the only copy of some changes, so try again when those hosts answer and the history is complete, or accept the loss with change prepare --allow-loss "
-              + objects.stream().map(String::valueOf).collect(Collectors.joining(",")));
+              + collectObjects(views, shards));
     }
     return messages;
   }
 
+  private static ObjectSet collectObjects(List<View> views, Set<Integer> shards) {
+    BitSet objects = new BitSet();
+    shards.forEach(shard -> objects.or(Views.getObjects(views.get(shard)).toBits()));
+    return ObjectSet.ofBits(objects);
+  }
+
   private Blocker findCopyingHosts(
-      Roster roster, Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject) {
+      Roster roster, Map<Integer, Map<Integer, ReplicaStatus>> copiesByShard) {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     return createBlocker(
         "is being copied to",
-        copiesByObject,
-        (object, copies) -> wait.listAwaitedHosts(roster, object, copies, nowMs));
+        copiesByShard,
+        (shard, copies) -> wait.listAwaitedHosts(roster, shard, copies, nowMs));
   }
 
-  /** Returns the hosts of an object's members, learners and successors. */
+  /** Returns the hosts of a shard's members, learners and successors. */
   private static Stream<Integer> streamHolderHosts(View view, ShardLearners learners) {
     return Stream.of(
             view.getMembersList().stream().map(Member::getHost).toList(),
@@ -188,32 +198,38 @@ public final class ChangeHistoryCheck {
     return copies.stream().anyMatch(copy -> copy.getChangeHistory() == state);
   }
 
-  /** Returns the reports of the hosts that match {@code isIncluded}, by object and host. */
+  /** Returns the reports of the hosts that match {@code isIncluded}, by shard and host. */
   private SortedMap<Integer, Map<Integer, ReplicaStatus>> groupCopies(
-      Map<Integer, HostStatus> statuses, IntPredicate isIncluded) {
-    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByObject = new TreeMap<>();
+      List<View> views, Map<Integer, HostStatus> statuses, IntPredicate isIncluded) {
+    // Hostile hosts can report shards that do not exist.
+    Set<Integer> checkedShards =
+        views.stream()
+            .filter(view -> Views.getObjects(view).streamObjects().anyMatch(isCheckedObject))
+            .map(View::getShard)
+            .collect(Collectors.toSet());
+    SortedMap<Integer, Map<Integer, ReplicaStatus>> copiesByShard = new TreeMap<>();
     statuses.forEach(
         (host, status) -> {
           for (ReplicaStatus copy : status.getReplicasList()) {
             if (isIncluded.test(host)
-                && isCheckedObject.test(copy.getShard())
+                && checkedShards.contains(copy.getShard())
                 && (hasHistory(copy) || copy.getServing())) {
-              copiesByObject.computeIfAbsent(copy.getShard(), _ -> new HashMap<>()).put(host, copy);
+              copiesByShard.computeIfAbsent(copy.getShard(), _ -> new HashMap<>()).put(host, copy);
             }
           }
         });
-    return copiesByObject;
+    return copiesByShard;
   }
 
   private static Blocker createBlocker(
       String reason,
-      Map<Integer, Map<Integer, ReplicaStatus>> copiesByObject,
+      Map<Integer, Map<Integer, ReplicaStatus>> copiesByShard,
       BiFunction<Integer, Map<Integer, ReplicaStatus>, List<Integer>> listHosts) {
     Blocker blocker = new Blocker(reason, new TreeSet<>(), new TreeSet<>());
-    copiesByObject.forEach(
-        (object, copies) -> {
-          for (int host : listHosts.apply(object, copies)) {
-            blocker.objects.add(object);
+    copiesByShard.forEach(
+        (shard, copies) -> {
+          for (int host : listHosts.apply(shard, copies)) {
+            blocker.shards.add(shard);
             blocker.hosts.add(host);
           }
         });

@@ -105,14 +105,21 @@ class ChangeHistoryCheckTest {
     Map<Integer, HostStatus> statuses = createStatuses();
     ChangeHistoryCheck check = new ChangeHistoryCheck(_ -> true);
 
-    assertThat(check.listBlockers(roster, statuses, _ -> false)).isEmpty();
-    assertThat(check.listBlockers(roster, statuses, host -> host == getHost(0)))
+    assertThat(check.listBlockers(roster, List.of(View.getDefaultInstance()), statuses, _ -> false))
+        .isEmpty();
+    assertThat(
+            check.listBlockers(
+                roster, List.of(View.getDefaultInstance()), statuses, host -> host == getHost(0)))
         .singleElement()
         .asString()
         .contains("is being copied to 1 hosts: " + getHostName(4) + ";", "--ignore-host");
     assertThat(
             new ChangeHistoryCheck(object -> object != 0)
-                .listBlockers(roster, statuses, host -> host == getHost(0)))
+                .listBlockers(
+                    roster,
+                    List.of(View.getDefaultInstance()),
+                    statuses,
+                    host -> host == getHost(0)))
         .isEmpty();
   }
 
@@ -322,7 +329,7 @@ class ChangeHistoryCheckTest {
         new ChangeHistoryCheck(object -> object == 0)
             .listRemovalBlockers(
                 roster,
-                _ -> view.build(),
+                List.of(view.build()),
                 GlobalState.newBuilder().addLearners(learners).build(),
                 statuses,
                 host -> host == getHost(0)));

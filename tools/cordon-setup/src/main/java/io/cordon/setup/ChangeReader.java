@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Client;
@@ -13,6 +14,7 @@ import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.SplitShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,7 +69,9 @@ public final class ChangeReader {
     readersByName.put("move_host", membership::moveHost);
     readersByName.put("rotate_host_key", membership::rotateHostKey);
     readersByName.put("set_standbys", membership::setStandbys);
+    readersByName.put("set_site", membership::setSite);
     readersByName.put("set_replicas", this::setReplicas);
+    readersByName.put("split_shard", this::splitShard);
     readersByName.put("confirm_time", this::confirmTime);
     readersByName.put("freeze_object", this::freezeObject);
     readersByName.put("unfreeze_object", this::unfreezeObject);
@@ -142,8 +146,7 @@ public final class ChangeReader {
       if (object.getText().equalsIgnoreCase("all")) {
         IntStream.range(0, current.objectCount()).forEach(objects::add);
       } else {
-        objects.add(
-            object.getInteger(0, current.objectCount() - 1, ", a list such as [0, 1], or 'all'"));
+        readObjects(object).streamObjects().forEach(objects::add);
       }
     }
     objects.forEach(
@@ -153,6 +156,37 @@ public final class ChangeReader {
                 .getSetReplicaCountBuilder()
                 .setObject(object)
                 .setReplicaCount(replicaCount));
+  }
+
+  private ObjectSet readObjects(SpecValue list) throws InvalidFileException {
+    if (!list.getText().matches("[^-,]+[-,].*")) {
+      return ObjectSet.ofObject(
+          list.getInteger(0, current.objectCount() - 1, ", a list such as [0, 4-7], or 'all'"));
+    }
+    try {
+      return ObjectLists.parseObjects(list.name(), list.getText(), current.objectCount());
+    } catch (IllegalArgumentException e) {
+      throw list.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Without a {@code first_moved_object}, the caller selects one for a shard. */
+  private void splitShard(SpecValue entry) throws InvalidFileException {
+    if (entry.isScalar()
+        || (entry.findField("object") == null) == (entry.findField("shard") == null)) {
+      throw entry.createError("split_shard takes either {object: N} or {shard: N}");
+    }
+    int maxIndex = current.objectCount() - 1;
+    SplitShard.Builder split = change.addActionsBuilder().getSplitShardBuilder();
+    if (entry.findField("object") != null) {
+      entry.checkKeys(List.of("object"));
+      split.setObject(entry.getField("object").getInteger(0, maxIndex));
+    } else {
+      entry.checkKeys(List.of("shard", "first_moved_object"));
+      split
+          .setShard(entry.getField("shard").getInteger(0, maxIndex))
+          .setFirstMovedObject(entry.getInteger("first_moved_object", 1, maxIndex, 0));
+    }
   }
 
   private void confirmTime(SpecValue entry) throws InvalidFileException {

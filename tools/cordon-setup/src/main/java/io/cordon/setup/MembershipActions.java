@@ -134,6 +134,13 @@ final class MembershipActions {
     appendStandbys(domain, names);
   }
 
+  void setSite(SpecValue entry) throws InvalidFileException {
+    entry.checkKeys(List.of("domain", "site"));
+    for (SpecValue domain : entry.getField("domain").getItems()) {
+      appendSite(readDomainName(domain), entry.getField("site"));
+    }
+  }
+
   int countActiveDomains() {
     return (int)
         standbysByDomain.keySet().stream().filter(name -> !excludedDomains.contains(name)).count();
@@ -161,7 +168,10 @@ final class MembershipActions {
   }
 
   private void addHostsAndStandbys(String domain, SpecValue entry) throws InvalidFileException {
-    entry.checkKeys(List.of("name", "hosts", "standbys"));
+    entry.checkKeys(List.of("name", "site", "hosts", "standbys"));
+    if (entry.findField("site") instanceof SpecValue site) {
+      appendSite(domain, site);
+    }
     standbysByDomain.put(domain, List.of());
     List<String> names = new ArrayList<>();
     for (SpecValue host : entry.getField("hosts").getItems()) {
@@ -225,6 +235,10 @@ final class MembershipActions {
             .build();
     hostsByName.put(host.getName(), action);
     change.addActionsBuilder().setAddHost(action);
+  }
+
+  private void appendSite(String domain, SpecValue site) throws InvalidFileException {
+    change.addActionsBuilder().getSetSiteBuilder().setDomain(domain).setSite(site.getLabel());
   }
 
   private void appendStandbys(String domain, List<String> names) {

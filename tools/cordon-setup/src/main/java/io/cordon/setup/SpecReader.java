@@ -42,7 +42,7 @@ public final class SpecReader {
           "parameters");
   static final List<String> HOST_KEYS =
       List.of("domain", "name", "host", "address", "port", "http_port", "capacity", "public_key");
-  static final List<String> INVENTORY_KEYS =
+  private static final List<String> INVENTORY_KEYS =
       Stream.concat(HOST_KEYS.stream(), Stream.of("site")).toList();
 
   private final ClusterSpec spec = new ClusterSpec();
@@ -120,7 +120,7 @@ public final class SpecReader {
         row.checkKeys(INVENTORY_KEYS);
         String domainName = row.getField("domain").getIdentifier();
         addHost(domainName, row);
-        readSite(domainName, row, spec.sitesByDomain);
+        readSite(domainName, row);
       }
     }
     for (SpecValue domain : root.getItems("domains")) {
@@ -132,7 +132,7 @@ public final class SpecReader {
     domain.checkKeys(List.of("name", "site", "standbys", "hosts"));
     String name = domain.getField("name").getIdentifier();
     checkUnique(domain, "domain " + name);
-    readSite(name, domain, spec.sitesByDomain);
+    readSite(name, domain);
     for (SpecValue host : domain.getItems("hosts")) {
       host.checkKeys(HOST_KEYS.subList(1, HOST_KEYS.size()));
       addHost(name, host);
@@ -146,14 +146,13 @@ public final class SpecReader {
   }
 
   /** One entry of a domain is enough to give its site, and no other may contradict it. */
-  static void readSite(String domainName, SpecValue entry, Map<String, String> sitesByDomain)
-      throws InvalidFileException {
+  private void readSite(String domainName, SpecValue entry) throws InvalidFileException {
     SpecValue field = entry.findField("site");
     if (field == null) {
       return;
     }
     String site = field.getLabel();
-    String firstSite = sitesByDomain.putIfAbsent(domainName, site);
+    String firstSite = spec.sitesByDomain.putIfAbsent(domainName, site);
     if (firstSite != null && !firstSite.equals(site)) {
       throw field.createError(
           "domain %s has the sites '%s' and '%s', expected one"

@@ -1,6 +1,7 @@
 package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Ed25519;
 import io.cordon.protocol.files.InvalidFileException;
 import java.nio.file.Path;
@@ -26,7 +27,6 @@ record SpecValue(
   private static final Pattern NAME_PATTERN = Pattern.compile("[a-z0-9][a-z0-9._-]{0,55}");
   private static final Pattern LABEL_PATTERN =
       Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._-]*");
-  private static final int MAX_LABEL_BYTES = 64;
 
   static SpecValue createScalar(Path file, int line, String name, String text) {
     return new SpecValue(file, line, name, text.strip(), null, null);
@@ -67,11 +67,11 @@ record SpecValue(
     String label =
         Normalizer.normalize(getText().toLowerCase(Locale.ROOT), Normalizer.Form.NFKC)
             .replaceAll(" +", " ");
-    if (ByteString.copyFromUtf8(label).size() > MAX_LABEL_BYTES
+    if (ByteString.copyFromUtf8(label).size() > Limits.MAX_SITE_BYTES
         || !LABEL_PATTERN.matcher(label).matches()) {
       throw createError(
           "%s is '%s', expected at most %d bytes of letters, digits, spaces, '.', '_' or '-'"
-              .formatted(name, text, MAX_LABEL_BYTES));
+              .formatted(name, text, Limits.MAX_SITE_BYTES));
     }
     return label;
   }

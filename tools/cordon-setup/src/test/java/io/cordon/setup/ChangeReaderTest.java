@@ -45,6 +45,32 @@ class ChangeReaderTest {
   }
 
   @Test
+  void aRangeEqualsTheListOfItsObjects() throws IOException {
+    assertThat(readChange("set_replicas: {objects: 0-1, replicas: 5}"))
+        .isEqualTo(readChange("set_replicas: {objects: [0, 1], replicas: 5}"));
+    assertThatThrownBy(() -> readChange("set_replicas: {objects: 0-2, replicas: 5}"))
+        .hasMessageContaining("line 1: objects is '0-2', expected objects from 0 to 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "{}", "{object: 1, shard: 0}"})
+  void aSplitNamesEitherAnObjectOrAShard(String arguments) {
+    assertThatThrownBy(() -> readChange("split_shard: " + arguments))
+        .hasMessageContaining("either {object: N} or {shard: N}");
+  }
+
+  @Test
+  void aNewDomainGetsItsSite() throws IOException {
+    OperatorChange change =
+        readChange(
+            "add_domain: {name: x, site: Oslo, hosts: {name: x1, address: a, public_key: '%s'}}"
+                .formatted(KEY));
+    assertThat(change.getActions(1).getSetSite())
+        .extracting("domain", "site")
+        .containsExactly("x", "oslo");
+  }
+
+  @Test
   void anUpdateKeepsWhatItDoesNotName() throws IOException {
     OperatorChange change = readChange("update_client: {name: client-0001, rate_limit: 7}");
     assertThat(change.getSequence()).isEqualTo(3);
@@ -134,7 +160,7 @@ class ChangeReaderTest {
   void anInvalidObjectListNamesEveryValidForm() {
     assertThatThrownBy(() -> readChange("set_replicas: {objects: all., replicas: 5}"))
         .hasMessageEndingWith(
-            "objects is 'all.', expected an integer from 0 to 1, a list such as [0, 1], or 'all'");
+            "objects is 'all.', expected an integer from 0 to 1, a list such as [0, 4-7], or 'all'");
   }
 
   @Test

@@ -107,6 +107,7 @@ public final class GenesisValidator {
     Roster roster = new Roster(membership);
     checkRange("active domain count", roster.getActiveDomains().size(), 1, Limits.MAX_DOMAINS);
     for (Domain domain : membership.getDomainsList()) {
+      checkRange("site length", domain.getSiteBytes().size(), 0, Limits.MAX_SITE_BYTES);
       checkName("domain", domain.getName(), domain.getRemoved(), names);
     }
     for (int domain : roster.getActiveDomains()) {

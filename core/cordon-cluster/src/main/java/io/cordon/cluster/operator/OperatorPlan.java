@@ -22,6 +22,7 @@ import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.ServiceVersion;
+import io.cordon.protocol.proto.SetSite;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
@@ -118,6 +119,7 @@ final class OperatorPlan {
       case MOVE_HOST -> moveHost(action.getMoveHost());
       case SET_PROTOCOL_VERSION -> setProtocolVersion(action.getSetProtocolVersion());
       case SET_STANDBYS -> setStandbys(action.getSetStandbys());
+      case SET_SITE -> setSite(action.getSetSite());
       case SET_REPLICA_COUNT ->
           shards.setReplicaCount(
               action.getSetReplicaCount().getObject(),
@@ -194,6 +196,13 @@ final class OperatorPlan {
         .getDomainsBuilder(findDomain(action.getDomain()))
         .clearStandbys()
         .addAllStandbys(standbys);
+  }
+
+  private void setSite(SetSite action) throws InvalidMessageException {
+    if (!ProtocolFeature.SHARDS.isEnabled(context.globalState())) {
+      throw new InvalidMessageException("the action is empty or unknown");
+    }
+    membership.getDomainsBuilder(findDomain(action.getDomain())).setSite(action.getSite());
   }
 
   private void restoreShard(RestoreObject action) throws InvalidMessageException {

@@ -8,12 +8,15 @@ import io.cordon.manager.status.ClusterActivity.IncompleteLearner;
 import io.cordon.manager.status.ClusterActivity.ObjectLoad;
 import io.cordon.manager.status.ClusterActivity.Progress;
 import io.cordon.manager.status.ClusterActivity.Recovery;
+import io.cordon.manager.status.ClusterActivity.ShardLoad;
 import io.cordon.node.ActivityReports;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.ReplicaPhase;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
@@ -76,6 +79,7 @@ public final class ActivityAggregator {
   private final Map<Integer, HostActivity> reportsByHost = new HashMap<>();
   private final RequestSum total = new RequestSum();
   private final List<ObjectLoad> objects = new ArrayList<>();
+  private final List<ShardLoad> shards = new ArrayList<>();
   private final Map<Integer, RequestSum> sumsByClient = new TreeMap<>();
   private final List<HostTotals> hosts;
   private final List<IncompleteLearner> incompleteLearners = new ArrayList<>();
@@ -94,38 +98,68 @@ public final class ActivityAggregator {
             });
   }
 
-  /** Call this once for each object. */
-  public void addObject(View view, ShardLearners learners) {
-    int object = view.getShard();
+  /** Call this once for each shard. */
+  public void addShard(View view, ShardLearners learners) {
+    int shard = view.getShard();
+    ObjectSet shardObjects = Views.getObjects(view);
     List<Integer> holders = new ArrayList<>(learners.getCompleteHostsList());
     view.getMembersList().forEach(member -> holders.add(member.getHost()));
     List<HostActivity> reports =
         holders.stream().flatMap(host -> Stream.ofNullable(reportsByHost.get(host))).toList();
     boolean corroborated = reports.size() > roster.getMaxFaulty();
-    long requestCount = addRequests(object, reports, corroborated);
-    objects.add(
-        new ObjectLoad(
-            object,
-            requestCount / WINDOW_SECONDS,
+    long stateBytes =
+        selectValue(
+            reports.stream()
+                .mapToLong(report -> findReplica(report, shard).getStateBytes())
+                .toArray());
+    long shardRequestCount = 0;
+    for (int object : shardObjects.streamObjects().toArray()) {
+      long requestCount = addRequests(object, reports, corroborated);
+      shardRequestCount += requestCount;
+      objects.add(
+          new ObjectLoad(
+              object,
+              shard,
+              requestCount / WINDOW_SECONDS,
+              corroborated,
+              stateBytes / shardObjects.getObjectCount(),
+              view.getMembersCount(),
+              view.getReplicaCount(),
+              learners.getCompleteHostsCount() + learners.getIncompleteHostsCount(),
+              holders.size(),
+              Copies.getCopyCount(source.parameters(), roster, view.getReplicaCount())));
+    }
+    shards.add(
+        new ShardLoad(
+            shard,
+            shardObjects.toString(),
+            shardRequestCount / WINDOW_SECONDS,
             corroborated,
-            selectValue(
-                reports.stream()
-                    .mapToLong(report -> findReplica(report, object).getStateBytes())
-                    .toArray()),
-            view.getMembersCount(),
-            view.getReplicaCount(),
-            learners.getCompleteHostsCount() + learners.getIncompleteHostsCount(),
-            holders.size(),
-            Copies.getCopyCount(source.parameters(), roster, view.getReplicaCount())));
+            stateBytes));
+    addHostLoads(view, learners, holders, shardRequestCount, corroborated);
+  }
+
+  /** Members and learners count once for each object, as a host's capacity does. */
+  private void addHostLoads(
+      View view,
+      ShardLearners learners,
+      List<Integer> holders,
+      long requestCount,
+      boolean corroborated) {
+    ObjectSet shardObjects = Views.getObjects(view);
+    int objectCount = shardObjects.getObjectCount();
     total.addCount(requestCount, corroborated);
     holders.forEach(host -> hosts.get(host).requests.addCount(requestCount, corroborated));
-    view.getMembersList().forEach(member -> hosts.get(member.getHost()).memberCount++);
-    learners.getCompleteHostsList().forEach(host -> hosts.get(host).learnerCount++);
+    view.getMembersList().forEach(member -> hosts.get(member.getHost()).memberCount += objectCount);
+    learners.getCompleteHostsList().forEach(host -> hosts.get(host).learnerCount += objectCount);
     for (int host : learners.getIncompleteHostsList()) {
-      hosts.get(host).learnerCount++;
+      hosts.get(host).learnerCount += objectCount;
       incompleteLearners.add(
           new IncompleteLearner(
-              object, roster.getHost(host).getName(), findProgress(host, object)));
+              shardObjects.getFirstObject(),
+              view.getShard(),
+              roster.getHost(host).getName(),
+              findProgress(host, view.getShard())));
     }
   }
 
@@ -140,6 +174,7 @@ public final class ActivityAggregator {
             sumObjects(ObjectLoad::copyCount),
             List.copyOf(incompleteLearners)),
         sortByLoad(objects.stream(), ObjectLoad::corroborated, ObjectLoad::requestsPerSecond),
+        sortByLoad(shards.stream(), ShardLoad::corroborated, ShardLoad::requestsPerSecond),
         sortByLoad(
             sumsByClient.entrySet().stream()
                 .map(sum -> createClientLoad(sum.getKey(), sum.getValue())),
@@ -219,9 +254,9 @@ public final class ActivityAggregator {
     return host.reported() instanceof Attempts attempts ? attempts.attemptsPerSecond() : 0;
   }
 
-  private @Nullable Progress findProgress(int host, int object) {
+  private @Nullable Progress findProgress(int host, int shard) {
     ReplicaStatus replica =
-        findReplica(reportsByHost.getOrDefault(host, HostActivity.getDefaultInstance()), object);
+        findReplica(reportsByHost.getOrDefault(host, HostActivity.getDefaultInstance()), shard);
     return Arrays.stream(ReplicaPhase.values()).anyMatch(phase -> phase.isPhaseOf(replica))
         ? new Progress(replica.getPhase(), replica.getExecutedHeight(), replica.getOrderedHeight())
         : null;
@@ -231,9 +266,9 @@ public final class ActivityAggregator {
     return objects.stream().mapToInt(getCount).sum();
   }
 
-  private static ReplicaStatus findReplica(HostActivity report, int object) {
+  private static ReplicaStatus findReplica(HostActivity report, int shard) {
     return report.getReplicasList().stream()
-        .filter(replica -> replica.getShard() == object && !ReplicaPhase.RETIRED.isPhaseOf(replica))
+        .filter(replica -> replica.getShard() == shard && !ReplicaPhase.RETIRED.isPhaseOf(replica))
         .findFirst()
         .orElse(ReplicaStatus.getDefaultInstance());
   }

@@ -6,6 +6,7 @@ import io.cordon.manager.status.ClusterActivity.IncompleteLearner;
 import io.cordon.manager.status.ClusterActivity.ObjectLoad;
 import io.cordon.manager.status.ClusterActivity.Progress;
 import io.cordon.manager.status.ClusterActivity.Recovery;
+import io.cordon.manager.status.ClusterActivity.ShardLoad;
 import io.cordon.replica.host.ActivityCounter;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ public record ActivityTables(ClusterActivity activity, int maxRowCount) {
     return List.of(
         new Table(
             "Busiest objects",
-            List.of("Object", "Requests/s", "State MB", "Members", "Learners", "Copies"),
+            List.of("Object", "Shard", "Requests/s", "State MB", "Members", "Learners", "Copies"),
             createRows(activity.objects(), ActivityTables::createObjectRow)),
         new Table(
             "Busiest clients",
@@ -65,8 +66,15 @@ public record ActivityTables(ClusterActivity activity, int maxRowCount) {
                 "Host", "Requests/s", "Members", "Learners", "Attempts/s", "Failed/s", "Mean ms"),
             createRows(activity.hosts(), ActivityTables::createHostRow)),
         new Table(
+            "Busiest shards",
+            List.of("Shard", "Objects", "Requests/s", "State MB"),
+            // With one object in each shard, this would repeat the table of objects.
+            activity.shards().size() == activity.objects().size()
+                ? List.of()
+                : createRows(activity.shards(), ActivityTables::createShardRow)),
+        new Table(
             "Incomplete learners",
-            List.of("Learner", "Object", "Phase", "Height"),
+            List.of("Learner", "Shard", "Phase", "Height"),
             createRows(
                 activity.recovery().incompleteLearners(), ActivityTables::createLearnerRow)));
   }
@@ -78,11 +86,20 @@ public record ActivityTables(ClusterActivity activity, int maxRowCount) {
   private static List<Object> createObjectRow(ObjectLoad object) {
     return List.of(
         object.object(),
+        object.shard(),
         formatRate(object.requestsPerSecond(), object.corroborated()),
         formatDecimal(object.stateBytes() / 1e6),
         object.memberCount() + "/" + object.replicaCount(),
         object.learnerCount(),
         object.completeCopyCount() + "/" + object.copyCount());
+  }
+
+  private static List<Object> createShardRow(ShardLoad shard) {
+    return List.of(
+        shard.shard(),
+        shard.objects(),
+        formatRate(shard.requestsPerSecond(), shard.corroborated()),
+        formatDecimal(shard.stateBytes() / 1e6));
   }
 
   private static List<Object> createHostRow(HostLoad host) {
@@ -101,7 +118,7 @@ public record ActivityTables(ClusterActivity activity, int maxRowCount) {
     Progress progress = learner.reported();
     return List.of(
         learner.host(),
-        learner.object(),
+        learner.shard(),
         progress == null ? "-" : progress.phase(),
         progress == null ? "-" : progress.executedHeight() + "/" + progress.orderedHeight());
   }

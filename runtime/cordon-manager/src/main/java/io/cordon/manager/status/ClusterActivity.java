@@ -12,11 +12,16 @@ public record ClusterActivity(
     boolean corroborated,
     Recovery recovery,
     List<ObjectLoad> objects,
+    List<ShardLoad> shards,
     List<ClientLoad> clients,
     List<HostLoad> hosts) {
-  /** {@code copyCount} and {@code replicaCount} are the expected numbers of copies and members. */
+  /**
+   * {@code copyCount} and {@code replicaCount} are the expected numbers of copies and members.
+   * {@code stateBytes} is the mean of the shard's objects.
+   */
   public record ObjectLoad(
       int object,
+      int shard,
       double requestsPerSecond,
       boolean corroborated,
       long stateBytes,
@@ -25,6 +30,10 @@ public record ClusterActivity(
       int learnerCount,
       int completeCopyCount,
       int copyCount) {}
+
+  /** {@code objects} is a list such as {@code 0-14,17}. */
+  public record ShardLoad(
+      int shard, String objects, double requestsPerSecond, boolean corroborated, long stateBytes) {}
 
   public record ClientLoad(String name, double requestsPerSecond, boolean corroborated) {}
 
@@ -47,7 +56,9 @@ public record ClusterActivity(
       int expectedCopyCount,
       List<IncompleteLearner> incompleteLearners) {}
 
-  public record IncompleteLearner(int object, String host, @Nullable Progress reported) {}
+  /** {@code object} is the first object of the shard. */
+  public record IncompleteLearner(
+      int object, int shard, String host, @Nullable Progress reported) {}
 
   /** One host's statement about its copy. */
   public record Progress(String phase, long executedHeight, long orderedHeight) {}

@@ -1,7 +1,9 @@
 package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.View;
@@ -119,7 +121,12 @@ final class ClusterPage {
                     model.countObjects("degraded"),
                     model.countObjects("failed")));
     html.addElement(
-        "div", () -> overview.groups().forEach(this::addObject), "id", "objects", "class", "cells");
+        "div",
+        () -> model.groupsByObject.forEach(this::addObject),
+        "id",
+        "objects",
+        "class",
+        "cells");
   }
 
   private void addActivity() {
@@ -134,6 +141,30 @@ final class ClusterPage {
                 .forEach(table -> html.addSection(table.title(), table.headings(), table.rows())),
         "id",
         "activity");
+  }
+
+  private void addShards() {
+    if (overview.groups().size() == model.groupsByObject.size()) {
+      return;
+    }
+    html.addSection(
+        "Shards",
+        List.of("Shard", "Objects", "Group", "Complete copies"),
+        overview.groups().stream()
+            .map(
+                group ->
+                    List.of(
+                        group.getView().getShard(),
+                        PageModel.createObjectsLink(group.getView()),
+                        model.describeMembers(group.getView()),
+                        Views.countCompleteCopies(group)))
+            .toList());
+    html.addSection(
+        "Pending splits",
+        List.of("Objects"),
+        overview.globalState().getSplitRequestsList().stream()
+            .map(request -> List.of(PendingSplits.getObjects(request)))
+            .toList());
   }
 
   private void addTables() {
@@ -172,6 +203,7 @@ final class ClusterPage {
                         PageModel.formatTime(event.logTimeMs()),
                         event.kind().message + ": " + PageModel.formatNames(event.subjects())))
             .toList());
+    addShards();
   }
 
   private void addLegend() {
@@ -184,9 +216,11 @@ final class ClusterPage {
   private void addDomain(int domain) {
     boolean excluded = roster.getDomain(domain).hasExclusion();
     boolean missing = model.listMissingDomains().contains(domain);
+    String site = roster.getDomain(domain).getSite();
     html.addText(
         "h3",
         roster.getDomain(domain).getName()
+            + (site.isEmpty() ? "" : " in " + site)
             + (excluded ? " (excluded)" : missing ? " (missing)" : ""),
         "class",
         missing ? "missing" : "");
@@ -215,11 +249,12 @@ final class ClusterPage {
     addCell(text, state, tooltip, model.createHostLink(host));
   }
 
-  private void addObject(Group group) {
+  private void addObject(int object, Group group) {
     View view = group.getView();
     String tooltip =
-        "View %d, %d of %d members: %s%s"
+        "Shard %d, view %d, %d of %d members: %s%s"
             .formatted(
+                view.getShard(),
                 view.getNumber(),
                 view.getMembersCount(),
                 view.getReplicaCount(),
@@ -227,13 +262,13 @@ final class ClusterPage {
                 group.getCandidatesCount() == 0
                     ? ""
                     : "; learners: " + model.formatHosts(group.getCandidatesList()));
-    String text = Integer.toString(view.getShard());
+    String text = Integer.toString(object);
     String state = model.classifyGroup(group);
     addCell(
         text,
         state.equals("healthy") && !model.isLogRunning() ? "stalled" : state,
         tooltip,
-        PageModel.createObjectLink(view.getShard()));
+        PageModel.createObjectLink(object));
   }
 
   private void addCell(String text, String state, String tooltip, HtmlWriter.Link link) {

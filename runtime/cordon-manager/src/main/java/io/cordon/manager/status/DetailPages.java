@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The pages of one host and of one object. */
@@ -16,7 +17,7 @@ final class DetailPages {
   private static final List<String> PROPERTY_HEADINGS = List.of("Property", "Value");
 
   /** A member or learner, with the name of its role. */
-  private record PlacedReplica(int object, Member member, String role) {}
+  private record PlacedReplica(View view, Member member, String role) {}
 
   private final HtmlWriter html;
   private final PageModel model;
@@ -34,6 +35,10 @@ final class DetailPages {
         .filter(entry -> entry.getHost() == index)
         .forEach(entry -> properties.add(List.of("Until (UTC)", model.formatPurgatoryEnd(entry))));
     properties.add(List.of("Domain", model.getDomainName(index)));
+    String site = model.roster.getDomain(host.getDomain()).getSite();
+    if (!site.isEmpty()) {
+      properties.add(List.of("Site", site));
+    }
     properties.add(List.of("Standby", model.roster.isStandby(index) ? "yes" : "no"));
     properties.add(List.of("Members", model.getReplicaCount(index) + " of " + host.getCapacity()));
     String address =
@@ -46,27 +51,29 @@ final class DetailPages {
     html.addSection("Host " + host.getName(), PROPERTY_HEADINGS, properties);
     html.addSection(
         "Replicas",
-        List.of("Object", "Role", "Group"),
+        List.of("Shard", "Objects", "Role", "Group"),
         model.overview.groups().stream()
             .flatMap(this::listReplicas)
             .filter(replica -> replica.member().getHost() == index)
             .map(
                 replica ->
                     List.of(
-                        PageModel.createObjectLink(replica.object()),
+                        replica.view().getShard(),
+                        PageModel.createObjectsLink(replica.view()),
                         replica.role(),
-                        describeMembers(replica.object())))
+                        model.describeMembers(replica.view())))
             .toList());
   }
 
   void writeObject(int object) {
-    Group group = model.overview.groups().get(object);
+    Group group = Objects.requireNonNull(model.groupsByObject.get(object));
     View view = group.getView();
     html.addSection(
         "Object " + object,
         PROPERTY_HEADINGS,
         List.of(
-            List.of("Group", describeMembers(object)),
+            List.of("Shard", view.getShard() + ", with the objects " + Views.getObjects(view)),
+            List.of("Group", model.describeMembers(view)),
             List.of("Complete copies", Views.countCompleteCopies(group)),
             List.of("Quorum", Views.getQuorum(view)),
             List.of("View", view.getNumber()),
@@ -91,21 +98,10 @@ final class DetailPages {
             .toList());
   }
 
-  private String describeMembers(int object) {
-    View view = model.overview.groups().get(object).getView();
-    return "%d of %d members%s"
-        .formatted(
-            view.getMembersCount(),
-            view.getReplicaCount(),
-            model.hasReachableQuorum(view) ? "" : ", no quorum");
-  }
-
   private Stream<PlacedReplica> listReplicas(Group group) {
     return Stream.concat(
             group.getView().getMembersList().stream(), group.getCandidatesList().stream())
-        .map(
-            member ->
-                new PlacedReplica(group.getView().getShard(), member, describeRole(group, member)));
+        .map(member -> new PlacedReplica(group.getView(), member, describeRole(group, member)));
   }
 
   /** The phase is known for this host's replicas only. SPARE would repeat a learner's role. */

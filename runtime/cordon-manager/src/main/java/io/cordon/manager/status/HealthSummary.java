@@ -1,6 +1,7 @@
 package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
@@ -127,11 +128,13 @@ final class HealthSummary {
       addFinding(
           Severity.NOT_SERVING, "Objects without a quorum, which refuse requests: " + failedCount);
     }
-    int frozenCount = overview.globalState().getFrozenShardsCount();
+    long frozenCount =
+        model.countObjects(
+            group -> FrozenShards.isFrozen(overview.globalState(), group.getView().getShard()));
     if (frozenCount > 0) {
       addFinding(Severity.NOT_SERVING, "Frozen objects, which refuse requests: " + frozenCount);
     }
-    long waitingCount = overview.groups().stream().filter(Group::getLacksHolders).count();
+    long waitingCount = model.countObjects(Group::getLacksHolders);
     if (waitingCount > 0) {
       addFinding(
           Severity.NOT_SERVING,

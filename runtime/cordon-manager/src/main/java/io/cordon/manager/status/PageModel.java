@@ -2,6 +2,8 @@ package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.ObjectSet;
+import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CompleteLearner;
@@ -16,6 +18,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A {@link ClusterOverview} with the names, states and links that all pages derive from it. */
 final class PageModel {
@@ -23,6 +28,7 @@ final class PageModel {
 
   final ClusterOverview overview;
   final Roster roster;
+  final SortedMap<Integer, Group> groupsByObject = new TreeMap<>();
   private final int[] replicaCounts;
   private final String[] hostStates;
 
@@ -31,7 +37,11 @@ final class PageModel {
     roster = overview.roster();
     replicaCounts = new int[roster.getHostCount()];
     for (Group group : overview.groups()) {
-      group.getView().getMembersList().forEach(member -> replicaCounts[member.getHost()]++);
+      ObjectSet objects = Views.getObjects(group.getView());
+      objects.streamObjects().forEach(object -> groupsByObject.put(object, group));
+      for (Member member : group.getView().getMembersList()) {
+        replicaCounts[member.getHost()] += objects.getObjectCount();
+      }
     }
     hostStates = new String[roster.getHostCount()];
     Arrays.fill(hostStates, "active");
@@ -82,6 +92,9 @@ final class PageModel {
 
   String classifyGroup(Group group) {
     View view = group.getView();
+    if (isForming(view)) {
+      return "healthy";
+    }
     if (!hasReachableQuorum(view)) {
       return "failed";
     }
@@ -90,6 +103,19 @@ final class PageModel {
         : "healthy";
   }
 
+  boolean isForming(View view) {
+    return PendingSplits.isForming(overview.globalState(), view, overview.status().getLogTimeMs());
+  }
+
+  String describeMembers(View view) {
+    return "%d of %d members%s"
+        .formatted(
+            view.getMembersCount(),
+            view.getReplicaCount(),
+            isForming(view) ? ", forming" : hasReachableQuorum(view) ? "" : ", no quorum");
+  }
+
+  /** Counts objects, as the host's capacity does. */
   int getReplicaCount(int host) {
     return replicaCounts[host];
   }
@@ -123,6 +149,14 @@ final class PageModel {
     return new HtmlWriter.Link(roster.getHost(host).getName(), "/hosts/" + host);
   }
 
+  /** Links to the page of the shard's first object. */
+  static HtmlWriter.Link createObjectsLink(View view) {
+    ObjectSet objects = Views.getObjects(view);
+    return new HtmlWriter.Link(
+        (objects.getObjectCount() == 1 ? "Object " : "Objects ") + objects,
+        "/objects/" + objects.getFirstObject());
+  }
+
   static HtmlWriter.Link createObjectLink(int object) {
     return new HtmlWriter.Link("Object " + object, "/objects/" + object);
   }
@@ -132,7 +166,14 @@ final class PageModel {
   }
 
   long countObjects(String state) {
-    return overview.groups().stream().filter(group -> classifyGroup(group).equals(state)).count();
+    return countObjects(group -> classifyGroup(group).equals(state));
+  }
+
+  long countObjects(Predicate<Group> predicate) {
+    return overview.groups().stream()
+        .filter(predicate)
+        .mapToLong(group -> Views.getObjects(group.getView()).getObjectCount())
+        .sum();
   }
 
   ClusterActivity aggregateActivity() {
@@ -146,7 +187,7 @@ final class PageModel {
           learners.addIncompleteHosts(learner.getHost());
         }
       }
-      aggregator.addObject(group.getView(), learners.build());
+      aggregator.addShard(group.getView(), learners.build());
     }
     return aggregator.buildActivity();
   }

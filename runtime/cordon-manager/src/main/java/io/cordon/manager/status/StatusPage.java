@@ -47,7 +47,7 @@ public record StatusPage(String clusterName, String hostName) {
     }
     int index = Integer.parseInt(detail.group(2));
     boolean isHost = detail.group(1).equals("hosts");
-    if (index >= (isHost ? overview.roster().getHostCount() : overview.groups().size())) {
+    if (index >= (isHost ? overview.roster().getHostCount() : model.groupsByObject.size())) {
       return Optional.empty();
     }
     DetailPages pages = new DetailPages(html, model);

@@ -7,6 +7,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.manager.status.ClusterActivity.ClientLoad;
 import io.cordon.manager.status.ClusterActivity.HostLoad;
 import io.cordon.manager.status.ClusterActivity.ObjectLoad;
+import io.cordon.manager.status.ClusterActivity.ShardLoad;
 import io.cordon.node.ActivityReports;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ShardLearners;
@@ -115,6 +116,21 @@ class ActivityAggregatorTest {
     assertThat(createTables().activity().hosts().getFirst().name()).isEqualTo("d25-h00");
   }
 
+  @Test
+  void aShardHasTheSumOfItsObjectsRates() {
+    setReports(
+        0, 20, createReport(0, 100, 5, 60).addObjects(createReport(2, 300, 5, 20).getObjects(0)));
+    View.Builder view = View.newBuilder().addAllObjectRanges(List.of(0, 3)).setReplicaCount(20);
+    IntStream.range(0, 20).forEach(host -> view.addMembersBuilder().setHost(host));
+    ActivityAggregator aggregator = createAggregator();
+    aggregator.addShard(view.build(), ShardLearners.getDefaultInstance());
+
+    ClusterActivity activity = aggregator.buildActivity();
+    assertThat(activity.objects()).extracting(ObjectLoad::object).containsExactly(2, 0, 1);
+    assertThat(activity.shards()).containsExactly(new ShardLoad(0, "0-2", 40, true, 0));
+    assertThat(activity.hosts().getFirst().memberCount()).isEqualTo(3);
+  }
+
   private void assertCorrectLoad() {
     ClusterActivity activity = createTables().activity();
     assertThat(activity.requestsPerSecond()).isEqualTo(40);
@@ -127,12 +143,15 @@ class ActivityAggregatorTest {
         .containsExactly("d20-h00", 30.0);
   }
 
+  private ActivityAggregator createAggregator() {
+    return new ActivityAggregator(
+        TestCluster.newBuilder().setDomains(40, 1).build().getRoster(),
+        new ActivityReports(
+            Parameters.getDefaultInstance(), id -> Optional.of("client-" + id), reports));
+  }
+
   private ActivityTables createTables() {
-    ActivityAggregator aggregator =
-        new ActivityAggregator(
-            TestCluster.newBuilder().setDomains(40, 1).build().getRoster(),
-            new ActivityReports(
-                Parameters.getDefaultInstance(), id -> Optional.of("client-" + id), reports));
+    ActivityAggregator aggregator = createAggregator();
     for (int object = 0; object < 2; object++) {
       View.Builder view = View.newBuilder().setShard(object).setReplicaCount(7);
       ShardLearners.Builder learners = ShardLearners.newBuilder();
@@ -145,7 +164,7 @@ class ActivityAggregatorTest {
           learners.addCompleteHosts(host);
         }
       }
-      aggregator.addObject(view.build(), learners.build());
+      aggregator.addShard(view.build(), learners.build());
     }
     return new ActivityTables(aggregator.buildActivity(), 10);
   }

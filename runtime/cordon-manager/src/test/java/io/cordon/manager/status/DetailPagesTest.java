@@ -38,6 +38,16 @@ class DetailPagesTest {
     assertThat(renderPage(group.build(), "/")).contains("; learners: ");
   }
 
+  @Test
+  void everyObjectOfAShardHasAPageAndCounts() {
+    Group.Builder group = Group.newBuilder();
+    group.getViewBuilder().setReplicaCount(4).addAllObjectRanges(List.of(0, 3)).addMembersBuilder();
+
+    assertThat(renderPage(group.build(), "/objects/2")).contains("0, with the objects 0-2");
+    assertThat(renderPage(group.build(), "/hosts/0")).contains(">3 of ", ">Objects 0-2<");
+    assertThat(renderPage(group.build(), "/")).contains("3 without a quorum", ">Shards<");
+  }
+
   private static String renderPage(Group group, String path) {
     HostStatus.Builder status = HostStatus.newBuilder();
     status.addReplicasBuilder().setReplicaId(1).setPhase("spare");

@@ -56,7 +56,7 @@ public record ChangeChecks(boolean force) {
     Map<Integer, HostStatus> statuses = client.queryHosts(HOST_TIMEOUT_MS);
     if (requiresCheckpoint(createContext(cluster, history, statuses), changes)) {
       progress.accept(
-          "Waiting up to %d s for every object to settle a checkpoint after the previous change."
+          "Waiting up to %d s for every shard to settle a checkpoint after the previous change."
               .formatted(CHECKPOINT_TIMEOUT.toSeconds()));
       long startNs = System.nanoTime();
       do {
@@ -105,14 +105,11 @@ public record ChangeChecks(boolean force) {
     Roster planned = runCheck(context, checked -> checked.planRoster(change));
     IntPredicate isRemoved = host -> current.isActiveHost(host) && !planned.isActiveHost(host);
     ChangeHistoryCheck check =
-        new ChangeHistoryCheck(
-            object ->
-                client.getCluster().isKnownObject(object)
-                    && !change.getAllowLossOfObjectsList().contains(object));
+        new ChangeHistoryCheck(object -> !change.getAllowLossOfObjectsList().contains(object));
     List<String> blockers =
         check.listRemovalBlockers(
             current,
-            object -> context.shards().get(object).view(),
+            context.shards().stream().map(ShardStatus::view).toList(),
             context.globalState(),
             statuses,
             isRemoved);
@@ -132,7 +129,7 @@ public record ChangeChecks(boolean force) {
       blockers =
           check.listRemovalBlockers(
               current,
-              state::getView,
+              state.listViews(),
               state.getGlobalState(),
               client.queryHosts(HOST_TIMEOUT_MS),
               isRemoved);
@@ -301,20 +298,20 @@ public record ChangeChecks(boolean force) {
             .toList();
 
     GroupTransitions transitions = new GroupTransitions(roster, validators);
-    List<ShardStatus> objects = new ArrayList<>();
-    for (int object = 0; object < state.getObjectCount(); object++) {
-      View view = state.getView(object);
-      long height = state.getHead(object).getHeight();
+    List<ShardStatus> shards = new ArrayList<>();
+    for (View view : state.listViews()) {
+      int shard = view.getShard();
+      long height = state.getHead(shard).getHeight();
       // Only the log knows which entries are markers.
-      objects.add(
+      shards.add(
           new ShardStatus(
               view,
               height,
               /* minRestoreHeight= */ 0,
               /* certifiedHeight= */ 0,
               transitions.getTargetCount(view),
-              transitions.listFormerHosts(object),
-              transitions.getUnsettledLoss(object)));
+              transitions.listFormerHosts(shard),
+              transitions.getUnsettledLoss(shard)));
     }
     return new ChangeContext(
         cluster.getParameters(),
@@ -324,7 +321,7 @@ public record ChangeChecks(boolean force) {
             cluster.getGenesis().getClientsList(),
             List.copyOf(history.listClients(Genesis.getDefaultInstance()).values()),
             state.getLogTimeMs()),
-        objects,
+        shards,
         runningDomains,
         EpochTransition.requiresQuorum(cluster),
         InitialShard.getMaxShardCount(cluster.getGenesis()));

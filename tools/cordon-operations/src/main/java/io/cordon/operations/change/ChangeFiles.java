@@ -142,7 +142,7 @@ public final class ChangeFiles {
             .orElse("");
   }
 
-  static ObjectNode formatAction(OperatorAction action) {
+  public static ObjectNode formatAction(OperatorAction action) {
     return Json.parseObject(JsonFiles.formatMessage(action).getBytes(UTF_8));
   }
 

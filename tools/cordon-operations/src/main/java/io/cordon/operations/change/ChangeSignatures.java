@@ -63,7 +63,7 @@ public final class ChangeSignatures {
    * Returns public keys by index. The log records invalid signatures too, if enough others are
    * valid.
    */
-  static Map<Integer, String> listSigners(
+  public static Map<Integer, String> listSigners(
       ClusterIdentity cluster, OperatorPolicy policy, SignedOperatorChange change) {
     ByteString digest = MessageDigests.hashOperatorChange(change.getChange());
     Map<Integer, String> signers = new TreeMap<>();

@@ -17,13 +17,13 @@ import java.util.stream.Stream;
 public final class GroupTransitions {
   private final Roster roster;
 
-  /** For each domain, its reports by object. */
+  /** For each domain, its reports by shard. */
   private final List<Map<Integer, GroupTransition>> domainReports;
 
   /** {@code validators} has at most one status for each domain. */
   public GroupTransitions(Roster roster, List<HostStatus> validators) {
     this.roster = roster;
-    domainReports = validators.stream().map(GroupTransitions::indexByObject).toList();
+    domainReports = validators.stream().map(GroupTransitions::indexByShard).toList();
   }
 
   public int getTargetCount(View view) {
@@ -36,29 +36,27 @@ public final class GroupTransitions {
         .orElse(view.getReplicaCount());
   }
 
-  public List<Integer> listFormerHosts(int object) {
-    return listConfirmedIndexes(object, GroupTransition::getFormerHostsList, roster::isKnownHost);
+  public List<Integer> listFormerHosts(int shard) {
+    return listConfirmedIndexes(shard, GroupTransition::getFormerHostsList, roster::isKnownHost);
   }
 
-  public RedundancyLoss getUnsettledLoss(int object) {
+  public RedundancyLoss getUnsettledLoss(int shard) {
     long increaseCount =
-        streamReports(object)
+        streamReports(shard)
             .filter(report -> report.getUnsettledLoss().getMaxFaultyIncreased())
             .count();
     return RedundancyLoss.newBuilder()
         .addAllDomains(
             listConfirmedIndexes(
-                object,
-                report -> report.getUnsettledLoss().getDomainsList(),
-                roster::isKnownDomain))
+                shard, report -> report.getUnsettledLoss().getDomainsList(), roster::isKnownDomain))
         .setMaxFaultyIncreased(increaseCount > roster.getMaxFaulty())
         .build();
   }
 
   private List<Integer> listConfirmedIndexes(
-      int object, Function<GroupTransition, List<Integer>> field, Predicate<Integer> isKnown) {
+      int shard, Function<GroupTransition, List<Integer>> field, Predicate<Integer> isKnown) {
     Map<Integer, Long> countsByIndex =
-        streamReports(object)
+        streamReports(shard)
             .flatMap(report -> field.apply(report).stream().filter(isKnown).distinct())
             .collect(Collectors.groupingBy(index -> index, Collectors.counting()));
     return countsByIndex.entrySet().stream()
@@ -67,11 +65,11 @@ public final class GroupTransitions {
         .toList();
   }
 
-  private Stream<GroupTransition> streamReports(int object) {
-    return domainReports.stream().flatMap(reports -> Stream.ofNullable(reports.get(object)));
+  private Stream<GroupTransition> streamReports(int shard) {
+    return domainReports.stream().flatMap(reports -> Stream.ofNullable(reports.get(shard)));
   }
 
-  private static Map<Integer, GroupTransition> indexByObject(HostStatus status) {
+  private static Map<Integer, GroupTransition> indexByShard(HostStatus status) {
     return status.getGroupTransitionsList().stream()
         .collect(
             Collectors.toMap(GroupTransition::getShard, report -> report, (first, _) -> first));

@@ -3,6 +3,7 @@ package io.cordon.operations.change;
 import io.cordon.backup.NewerCopies;
 import io.cordon.cluster.operator.ChangeContext;
 import io.cordon.cluster.operator.ChangeContext.ShardStatus;
+import io.cordon.operations.ShardNames;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
@@ -38,17 +39,18 @@ public final class RunningCopyChecks {
     Roster roster = context.planRoster(change);
     validateNewStandbys(context, change, roster, statuses);
     validateHistoryHolders(context.roster(), roster, statuses);
-    Set<Integer> affectedObjects =
+    Set<Integer> waivedShards = context.findAllowedLossShards(change);
+    Set<Integer> affectedShards =
         statuses.entrySet().stream()
             .filter(entry -> !roster.isActiveHost(entry.getKey()))
             .flatMap(entry -> entry.getValue().getReplicasList().stream())
             .map(ReplicaStatus::getShard)
-            .filter(object -> !change.getAllowLossOfObjectsList().contains(object))
+            .filter(shard -> !waivedShards.contains(shard))
             .collect(Collectors.toSet());
-    for (ShardStatus object : context.shards()) {
-      // Without a quorum, the log's checks pass only if the change restores the object.
-      if (affectedObjects.contains(object.view().getShard()) && Views.hasQuorum(object.view())) {
-        validateRemainingMembers(object.view(), roster, statuses);
+    for (ShardStatus shard : context.shards()) {
+      // Without a quorum, the log's checks pass only if the change restores the shard.
+      if (affectedShards.contains(shard.view().getShard()) && Views.hasQuorum(shard.view())) {
+        validateRemainingMembers(shard.view(), roster, statuses);
       }
     }
   }
@@ -168,8 +170,8 @@ public final class RunningCopyChecks {
     int requiredCount = view.getReplicaCount() - Views.getQuorum(view) + 1;
     if (runningCount < requiredCount) {
       throw new InvalidMessageException(
-          "%d remaining members of object %d answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with change prepare --allow-loss %d",
-          runningCount, view.getShard(), requiredCount, view.getShard());
+          "%d remaining members of %s answer, expected at least %d, so a removed host may have its last copy; start the other members, wait for their replacement, or accept its loss with change prepare --allow-loss %s",
+          runningCount, ShardNames.describeShard(view), requiredCount, Views.getObjects(view));
     }
   }
 

@@ -75,7 +75,7 @@ record DrainCheck(
             .filter(domain -> hasMajority(domain, standby -> !hosts.contains(standby)))
             .count();
     for (int host : hosts) {
-      long memberCount = views.stream().filter(view -> lacksSpareHost(view, host, hosts)).count();
+      long memberCount = countObjects(view -> lacksSpareHost(view, host, hosts));
       if (memberCount > 0) {
         blockers.add(
             "%d replicas on %s have no spare host; add a host to its domain, or a domain"
@@ -164,8 +164,13 @@ record DrainCheck(
   }
 
   private long countMembers(int host) {
+    return countObjects(view -> Views.findByHost(view.getMembersList(), host) != null);
+  }
+
+  private long countObjects(Predicate<View> predicate) {
     return views.stream()
-        .filter(view -> Views.findByHost(view.getMembersList(), host) != null)
-        .count();
+        .filter(predicate)
+        .mapToLong(view -> Views.getObjects(view).getObjectCount())
+        .sum();
   }
 }

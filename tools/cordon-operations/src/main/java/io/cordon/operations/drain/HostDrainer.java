@@ -8,6 +8,8 @@ import io.cordon.gateway.Json;
 import io.cordon.operations.ChangeHistoryCheck;
 import io.cordon.operations.Report;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.ShardMap;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Signer;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.View;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -82,7 +83,7 @@ public record HostDrainer(
     client.fetchStatusFromQuorum(QUERY_TIMEOUT_MS);
     long startTimeMs = client.getMaxLogTimeMs();
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
     Placement placement = Placement.createTrustedPlacement(client.getCluster().getGenesis());
     List<String> previous = List.of();
     while (true) {
@@ -125,21 +126,26 @@ public record HostDrainer(
           ? new Blockers()
           : new Blockers("the log still lists the drain");
     }
-    List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
+    List<View> views = state.listViews();
     Map<Integer, HostStatus> statuses = client.queryHosts(QUERY_TIMEOUT_MS);
     DrainCheck check = new DrainCheck(state.getRoster(), state.getGlobalState(), views, statuses);
     List<String> permanent = check.listPermanentBlockers(stoppingHosts);
     MissingCopies copies =
         new MissingCopies(
             client.getCluster().getParameters(), state.getRoster(), state.getGlobalState(), views);
+    // A child of a split has the ranking of the genesis file's shard that had its objects.
+    ShardMap initialShards = client.getCluster().createInitialShardMap();
     List<String> copyBlockers =
         copies.listBlockers(
-            object -> placement.computeRanking(object, state.getRoster().getDomainCount()));
+            shard ->
+                placement.computeRanking(
+                    initialShards.getShardOf(Views.getObjects(views.get(shard)).getFirstObject()),
+                    state.getRoster().getDomainCount()));
     List<Integer> skippedHosts = new ArrayList<>(stoppingHosts);
     skippedHosts.addAll(state.getGlobalState().getDrainingHostsList());
     ignoredHostNames.forEach(name -> state.getRoster().findHost(name).ifPresent(skippedHosts::add));
     List<String> historyBlockers =
-        history.listBlockers(state.getRoster(), statuses, skippedHosts::contains);
+        history.listBlockers(state.getRoster(), views, statuses, skippedHosts::contains);
     return permanent.isEmpty()
         ? new Blockers(
             Stream.concat(

@@ -23,8 +23,12 @@ final class Exposure {
   private static final int SAMPLE_COUNT = 50_000;
   private static final int LOCAL_SEARCH_COUNT = 100;
 
-  /** An object that is affected if the coalition has {@code threshold} of its domains. */
-  record Target(List<Integer> domains, int threshold) {}
+  /** A shard that is affected if the coalition has {@code threshold} of its domains. */
+  record Target(List<Integer> domains, int threshold, int objectCount) {
+    boolean isAffectedBy(List<Integer> coalition) {
+      return domains.stream().filter(coalition::contains).count() >= threshold;
+    }
+  }
 
   /** Unless {@code exact}, the probability is an estimate and the worst count a lower bound. */
   record Analysis(
@@ -38,24 +42,36 @@ final class Exposure {
   private final List<Target> targets;
   private final int wordCount;
   private final int maxThreshold;
-  private final long[][] objectsByDomain;
+  private final long[][] shardsByDomain;
+
+  /** Bit s of element b is bit b of the object count of shard s. */
+  private final long[][] objectCountBits;
 
   Exposure(int domainCount, List<Target> targets) {
     this.domainCount = domainCount;
     this.targets = targets;
     wordCount = Math.ceilDiv(targets.size(), Long.SIZE);
     maxThreshold = targets.stream().mapToInt(Target::threshold).max().orElseThrow();
-    objectsByDomain = new long[domainCount][wordCount];
-    for (int object = 0; object < targets.size(); object++) {
-      for (int domain : targets.get(object).domains()) {
-        objectsByDomain[domain][object / Long.SIZE] |= 1L << object;
+    shardsByDomain = new long[domainCount][wordCount];
+    int maxObjectCount = targets.stream().mapToInt(Target::objectCount).max().orElseThrow();
+    objectCountBits =
+        new long[Integer.SIZE - Integer.numberOfLeadingZeros(maxObjectCount)][wordCount];
+    for (int shard = 0; shard < targets.size(); shard++) {
+      for (int bit = 0; bit < objectCountBits.length; bit++) {
+        objectCountBits[bit][shard / Long.SIZE] |=
+            ((targets.get(shard).objectCount() >> bit) & 1L) << shard;
+      }
+      for (int domain : targets.get(shard).domains()) {
+        shardsByDomain[domain][shard / Long.SIZE] |= 1L << shard;
       }
     }
   }
 
   Analysis analyzeCoalitions(int size, boolean exhaustive) {
     double expectedCount =
-        targets.stream().mapToDouble(target -> computeProbability(target, size)).sum();
+        targets.stream()
+            .mapToDouble(target -> target.objectCount() * computeProbability(target, size))
+            .sum();
     double coalitionCount = countSubsets(domainCount, size);
     if (expectedCount == 0) {
       return new Analysis(0, 0, 0, List.of(), true);
@@ -81,6 +97,14 @@ final class Exposure {
         true);
   }
 
+  double computeExpectedShardCount(int size) {
+    return targets.stream().mapToDouble(target -> computeProbability(target, size)).sum();
+  }
+
+  long countAffectedShards(List<Integer> coalition) {
+    return targets.stream().filter(target -> target.isAffectedBy(coalition)).count();
+  }
+
   private double computeProbability(Target target, int size) {
     int memberCount = target.domains().size();
     double subsetCount = 0;
@@ -101,7 +125,7 @@ final class Exposure {
 
   /** One thread's search over coalitions of one size. */
   private final class Search {
-    /** Bit o of {@code missing[depth][m]}: object o lacks at most m domains after depth picks. */
+    /** Bit s of {@code missing[depth][m]}: shard s lacks at most m domains after depth picks. */
     private final long[][][] missing;
 
     private final int[] coalition;
@@ -112,9 +136,9 @@ final class Exposure {
     Search(int size) {
       coalition = new int[size];
       missing = new long[size][maxThreshold + 1][wordCount];
-      for (int object = 0; object < targets.size(); object++) {
-        for (int m = targets.get(object).threshold(); m <= maxThreshold; m++) {
-          missing[0][m][object / Long.SIZE] |= 1L << object;
+      for (int shard = 0; shard < targets.size(); shard++) {
+        for (int m = targets.get(shard).threshold(); m <= maxThreshold; m++) {
+          missing[0][m][shard / Long.SIZE] |= 1L << shard;
         }
       }
     }
@@ -177,13 +201,13 @@ final class Exposure {
 
     private void pickDomain(int depth, int domain) {
       coalition[depth] = domain;
-      long[] objects = objectsByDomain[domain];
+      long[] shards = shardsByDomain[domain];
       for (int m = 0; m <= maxThreshold; m++) {
         long[] current = missing[depth][m];
         long[] oneMore = missing[depth][Math.min(maxThreshold, m + 1)];
         long[] next = missing[depth + 1][m];
         for (int word = 0; word < wordCount; word++) {
-          next[word] = current[word] | (oneMore[word] & objects[word]);
+          next[word] = current[word] | (oneMore[word] & shards[word]);
         }
       }
     }
@@ -193,7 +217,10 @@ final class Exposure {
       long[][] last = missing[coalition.length - 1];
       int count = 0;
       for (int word = 0; word < wordCount; word++) {
-        count += Long.bitCount(last[0][word] | (last[1][word] & objectsByDomain[domain][word]));
+        long affectedShards = last[0][word] | (last[1][word] & shardsByDomain[domain][word]);
+        for (int bit = 0; bit < objectCountBits.length; bit++) {
+          count += Long.bitCount(affectedShards & objectCountBits[bit][word]) << bit;
+        }
       }
       if (count > worstCount) {
         coalition[coalition.length - 1] = domain;

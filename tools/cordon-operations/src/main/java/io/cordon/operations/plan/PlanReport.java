@@ -8,6 +8,7 @@ import io.cordon.gateway.Json;
 import io.cordon.operations.TextTable;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Member;
@@ -16,13 +17,14 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** Builds the JSON and the text of {@code cordon plan}. */
 public final class PlanReport {
   private final Roster roster;
   private final List<View> views;
 
-  /** By object, the members and learners. */
+  /** By shard, the members and learners. */
   private final List<List<Member>> holders;
 
   public PlanReport(Roster roster, Placement placement) {
@@ -37,10 +39,11 @@ public final class PlanReport {
         Json.createObject()
             .put("domain_count", roster.getDomainCount())
             .put("host_count", roster.getHostCount())
-            .put("object_count", views.size())
+            .put("object_count", sumOverObjects(_ -> 1))
+            .put("shard_count", views.size())
             .put("max_faulty_domains", roster.getMaxFaulty())
             .put("domain_quorum", roster.getQuorum())
-            .put("replica_count", sizes.getSum())
+            .put("replica_count", sumOverObjects(View::getMembersCount))
             .put(
                 "capacity",
                 roster.getMembership().getHostsList().stream().mapToLong(Host::getCapacity).sum())
@@ -48,30 +51,13 @@ public final class PlanReport {
             .put("min_domains_to_capture", Quorums.getGroupQuorum(sizes.getMin()));
     addCopies(report);
     addDomains(report.putArray("domains"));
-    ArrayNode groups = report.putArray("groups");
-    for (View view : views) {
-      ObjectNode group =
-          groups.addObject().put("object", view.getShard()).put("quorum", Views.getQuorum(view));
-      List<String> hostNames =
-          holders.get(view.getShard()).stream()
-              .map(holder -> roster.getHost(holder.getHost()).getName())
-              .toList();
-      group.set("hosts", Json.convertToTree(hostNames.subList(0, view.getMembersCount())));
-      group.set(
-          "learner_hosts",
-          Json.convertToTree(hostNames.subList(view.getMembersCount(), hostNames.size())));
-    }
-    Exposure capture = createExposure(Views::getQuorum);
-    Exposure block = createExposure(view -> view.getReplicaCount() - Views.getQuorum(view) + 1);
-    Exposure destruction =
-        new Exposure(
-            roster.getDomainCount(),
-            holders.stream()
-                .map(
-                    copies ->
-                        new Exposure.Target(
-                            copies.stream().map(Member::getDomain).toList(), copies.size()))
-                .toList());
+    addGroups(report.putArray("groups"));
+    new SiteReport(roster, views, holders).addSites(report);
+    Exposure capture = createExposure(View::getMembersList, Views::getQuorum);
+    Exposure block =
+        createExposure(
+            View::getMembersList, view -> view.getReplicaCount() - Views.getQuorum(view) + 1);
+    Exposure destruction = createExposure(this::getHolders, view -> getHolders(view).size());
     ArrayNode exposures = report.putArray("exposure");
     for (int size : coalitionSizes) {
       ObjectNode entry =
@@ -79,41 +65,89 @@ public final class PlanReport {
               .addObject()
               .put("compromised_domains", size)
               .put("within_fault_bound", size <= roster.getMaxFaulty());
-      entry.set("captured", describeExposure(capture.analyzeCoalitions(size, exhaustive)));
-      entry.set("blocked", describeExposure(block.analyzeCoalitions(size, exhaustive)));
-      entry.set("destroyed", describeExposure(destruction.analyzeCoalitions(size, exhaustive)));
+      entry.set("captured", describeExposure(capture, size, exhaustive));
+      entry.set("blocked", describeExposure(block, size, exhaustive));
+      entry.set("destroyed", describeExposure(destruction, size, exhaustive));
     }
     return report;
   }
 
-  private void addCopies(ObjectNode report) {
-    IntSummaryStatistics counts = holders.stream().mapToInt(List::size).summaryStatistics();
-    report
-        .put("copy_count", counts.getSum())
-        .put("min_domains_to_destroy", counts.getMin())
-        .put(
-            "readable_object_percent",
-            Math.round(100 * counts.getAverage() / roster.getDomainCount()));
+  /** Adds one element for each object, in their order. */
+  private void addGroups(ArrayNode groups) {
+    ShardMap shards = ShardMap.ofViews(views);
+    long objectCount = sumOverObjects(_ -> 1);
+    for (int object = 0; object < objectCount; object++) {
+      View view = views.get(shards.getShardOf(object));
+      ObjectNode group =
+          groups
+              .addObject()
+              .put("object", object)
+              .put("shard", view.getShard())
+              .put("quorum", Views.getQuorum(view));
+      List<String> hostNames =
+          getHolders(view).stream()
+              .map(holder -> roster.getHost(holder.getHost()).getName())
+              .toList();
+      group.set("hosts", Json.convertToTree(hostNames.subList(0, view.getMembersCount())));
+      group.set(
+          "learner_hosts",
+          Json.convertToTree(hostNames.subList(view.getMembersCount(), hostNames.size())));
+    }
   }
 
-  private Exposure createExposure(Function<View, Integer> getThreshold) {
+  private void addCopies(ObjectNode report) {
+    long copyCount = sumOverObjects(view -> getHolders(view).size());
+    report
+        .put("copy_count", copyCount)
+        .put("min_domains_to_destroy", holders.stream().mapToInt(List::size).min().orElseThrow())
+        .put(
+            "readable_object_percent",
+            Math.round(100.0 * copyCount / sumOverObjects(_ -> roster.getDomainCount())));
+  }
+
+  private List<Member> getHolders(View view) {
+    return holders.get(view.getShard());
+  }
+
+  private long sumOverObjects(ToLongFunction<View> getValue) {
+    return views.stream()
+        .mapToLong(view -> Views.getObjects(view).getObjectCount() * getValue.applyAsLong(view))
+        .sum();
+  }
+
+  /** Returns by host the number of objects for which {@code getCopies} lists it. */
+  private int[] countLoads(Function<View, List<Member>> getCopies) {
+    int[] loads = new int[roster.getHostCount()];
+    for (View view : views) {
+      int objectCount = Views.getObjects(view).getObjectCount();
+      getCopies.apply(view).forEach(copy -> loads[copy.getHost()] += objectCount);
+    }
+    return loads;
+  }
+
+  private Exposure createExposure(
+      Function<View, List<Member>> getCopies, Function<View, Integer> getThreshold) {
     return new Exposure(
         roster.getDomainCount(),
         views.stream()
             .map(
                 view ->
                     new Exposure.Target(
-                        view.getMembersList().stream().map(Member::getDomain).toList(),
-                        getThreshold.apply(view)))
+                        getCopies.apply(view).stream().map(Member::getDomain).toList(),
+                        getThreshold.apply(view),
+                        Views.getObjects(view).getObjectCount()))
             .toList());
   }
 
-  private ObjectNode describeExposure(Exposure.Analysis analysis) {
+  private ObjectNode describeExposure(Exposure exposure, int size, boolean exhaustive) {
+    Exposure.Analysis analysis = exposure.analyzeCoalitions(size, exhaustive);
     ObjectNode entry =
         Json.createObject()
             .put("expected_objects", analysis.expectedCount())
+            .put("expected_shards", exposure.computeExpectedShardCount(size))
             .put("probability_of_any", analysis.anyProbability())
             .put("targeted_objects", analysis.worstCount())
+            .put("targeted_shards", exposure.countAffectedShards(analysis.worstCoalition()))
             .put("exact", analysis.exact());
     ArrayNode names = entry.putArray("targeted_domains");
     analysis.worstCoalition().forEach(domain -> names.add(roster.getDomain(domain).getName()));
@@ -121,8 +155,8 @@ public final class PlanReport {
   }
 
   private void addDomains(ArrayNode domains) {
-    int[] loads = new int[roster.getHostCount()];
-    holders.forEach(copies -> copies.forEach(holder -> loads[holder.getHost()]++));
+    int[] loads = countLoads(this::getHolders);
+    int[] memberCounts = countLoads(View::getMembersList);
     for (int domain : roster.getActiveDomains()) {
       List<Integer> hosts = roster.getActiveHosts(domain);
       long load = hosts.stream().mapToLong(host -> loads[host]).sum();
@@ -133,7 +167,8 @@ public final class PlanReport {
           .put("name", roster.getDomain(domain).getName())
           .put("host_count", hosts.size())
           .put("standby_count", roster.getStandbys(domain).size())
-          .put("replica_count", load)
+          .put("replica_count", hosts.stream().mapToLong(host -> memberCounts[host]).sum())
+          .put("copy_count", load)
           .put(
               "max_host_replica_count",
               hosts.stream().mapToInt(host -> loads[host]).max().orElse(0))
@@ -145,11 +180,12 @@ public final class PlanReport {
   public static List<String> formatReport(ObjectNode report) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s domains, %s hosts, %s objects, %s replicas, capacity for %s."
+        "%s domains, %s hosts, %s objects in %s shards, %s replicas, capacity for %s."
             .formatted(
                 report.path("domain_count"),
                 report.path("host_count"),
                 report.path("object_count"),
+                report.path("shard_count"),
                 report.path("replica_count"),
                 report.path("capacity")));
     lines.add(
@@ -170,11 +206,13 @@ public final class PlanReport {
             "HOSTS",
             "STANDBYS",
             "REPLICAS",
+            "COPIES",
             "MAX/HOST",
             "SPARE",
             "TOLERATES A HOST LOSS");
     report.path("domains").forEach(domain -> domains.addRow(domain.valueStream().toArray()));
     lines.addAll(domains.formatLines());
+    lines.addAll(SiteReport.formatSites(report.path("sites")));
     addExposureLines(report, lines);
     report.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asText()));
     return lines;
@@ -229,7 +267,8 @@ public final class PlanReport {
     lines.addAll(
         List.of(
             "",
-            "MEAN and P(ANY) are over random coalitions; TARGETED is the worst coalition, in objects."));
+            "MEAN and P(ANY) are over random coalitions; TARGETED is the worst coalition, in objects.",
+            "The objects of a shard are affected together."));
     if (report.findValuesAsText("exact").contains("false")) {
       lines.add("~ is sampled and >= is a lower bound; --exhaustive makes both exact.");
     }

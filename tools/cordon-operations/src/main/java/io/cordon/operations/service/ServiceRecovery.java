@@ -8,12 +8,15 @@ import io.cordon.client.ReceiptHeights;
 import io.cordon.client.ReceiptHeights.Assumption;
 import io.cordon.client.UncertifiedOrder;
 import io.cordon.client.VerifiedState;
+import io.cordon.operations.ShardNames;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.AbandonHeights;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OrderHead;
+import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,40 +55,39 @@ public final class ServiceRecovery {
     this.progress = progress;
   }
 
-  /** Fences the failed copies of {@code objects}. */
+  /** Fences the failed copies of the whole shards that have {@code objects}. */
   public OperatorChange buildChange(List<Integer> objects)
       throws IOException, InterruptedException {
     VerifiedState state = client.fetchStatus(TIMEOUT_MS);
     OperatorChange.Builder change =
         OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
-    for (int object : objects) {
-      long freezeId = FrozenShards.getFreezeId(state.getGlobalState(), object);
+    for (View view : objects.stream().map(state::getViewOfObject).distinct().toList()) {
+      long freezeId = FrozenShards.getFreezeId(state.getGlobalState(), view.getShard());
       change
           .addActionsBuilder()
           .setAbandonHeights(
-              freezeId == 0
-                  ? prepareAbandonment(object)
-                  : prepareFrozenAbandonment(object, freezeId));
+              freezeId == 0 ? prepareAbandonment(view) : prepareFrozenAbandonment(view, freezeId));
     }
     return change.build();
   }
 
   /** The first query fences the copies. A later one shows that their fences are durable. */
-  private AbandonHeights prepareAbandonment(int object) throws IOException, InterruptedException {
+  private AbandonHeights prepareAbandonment(View view) throws IOException, InterruptedException {
+    int shard = view.getShard();
     Map<Integer, HostStatus> reachableHosts = client.queryHosts(TIMEOUT_MS);
-    List<Integer> hosts = listHolders(reachableHosts, object);
-    if (queryCopies(object, hosts).isEmpty()) {
-      throw new IOException("no host with a copy of object " + object + " answered");
+    List<Integer> hosts = listHolders(reachableHosts, shard);
+    if (queryCopies(shard, hosts).isEmpty()) {
+      throw new IOException(
+          "no host with a copy of " + ShardNames.describeShard(view) + " answered");
     }
 
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
       History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
-      Map<Integer, HostStatus> statuses = queryCopies(object, hosts);
+      Map<Integer, HostStatus> statuses = queryCopies(shard, hosts);
       UncertifiedOrder order =
-          UncertifiedOrder.verifyOrder(
-              history.state().getHead(object), history.records(), statuses);
+          UncertifiedOrder.verifyOrder(history.state().getHead(shard), history.records(), statuses);
 
       List<String> unfencedHosts =
           order.listPossibleSigners().stream()
@@ -99,11 +101,12 @@ public final class ServiceRecovery {
         unfencedHosts.forEach(
             host ->
                 progress.accept(
-                    "Host %s has not confirmed a fence for object %d.".formatted(host, object)));
+                    "Host %s has not confirmed a fence for %s."
+                        .formatted(host, ShardNames.describeShard(view))));
         if (history.state().getStatement().getSummary().getRequiresEndorsements()) {
           List<Integer> otherHosts = new ArrayList<>(reachableHosts.keySet());
           otherHosts.removeAll(hosts);
-          statuses.putAll(queryCopies(object, otherHosts));
+          statuses.putAll(queryCopies(shard, otherHosts));
         }
         return planUnfrozenAbandonment(history.state().getRoster(), order, statuses);
       }
@@ -111,22 +114,24 @@ public final class ServiceRecovery {
   }
 
   /** Any host can have endorsed. Its first answer starts the acknowledgement of the freeze. */
-  private AbandonHeights prepareFrozenAbandonment(int object, long freezeId)
+  private AbandonHeights prepareFrozenAbandonment(View view, long freezeId)
       throws IOException, InterruptedException {
+    int shard = view.getShard();
     List<Integer> hosts = List.copyOf(client.queryHosts(TIMEOUT_MS).keySet());
-    queryCopies(object, hosts);
+    queryCopies(shard, hosts);
 
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
       History history = client.fetchHistory(HISTORY_TIMEOUT_MS);
-      if (FrozenShards.getFreezeId(history.state().getGlobalState(), object) != freezeId) {
+      if (FrozenShards.getFreezeId(history.state().getGlobalState(), shard) != freezeId) {
         throw new IOException(
-            "freeze %d of object %d has ended; run the command again".formatted(freezeId, object));
+            "freeze %d of %s has ended; run the command again"
+                .formatted(freezeId, ShardNames.describeShard(view)));
       }
       Roster roster = history.state().getRoster();
-      OrderHead head = history.state().getHead(object);
-      Map<Integer, HostStatus> statuses = queryCopies(object, hosts);
+      OrderHead head = history.state().getHead(shard);
+      Map<Integer, HostStatus> statuses = queryCopies(shard, hosts);
       FreezeCoverage coverage =
           new FreezeCoverage(freezeId, roster, head, history.records(), statuses);
       if (statuses.values().stream().allMatch(coverage::isAcknowledged)
@@ -138,21 +143,21 @@ public final class ServiceRecovery {
   }
 
   /** Former members can have signed too, so every host that reports a copy is asked. */
-  private static List<Integer> listHolders(Map<Integer, HostStatus> statuses, int object) {
+  private static List<Integer> listHolders(Map<Integer, HostStatus> statuses, int shard) {
     return statuses.entrySet().stream()
         .filter(
             entry ->
                 entry.getValue().getReplicasList().stream()
-                    .anyMatch(copy -> copy.getShard() == object))
+                    .anyMatch(copy -> copy.getShard() == shard))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private Map<Integer, HostStatus> queryCopies(int object, List<Integer> hosts) {
+  private Map<Integer, HostStatus> queryCopies(int shard, List<Integer> hosts) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
     for (int host : hosts) {
       try {
-        statuses.put(host, client.getMaintenanceCalls().prepareRecovery(host, key, object));
+        statuses.put(host, client.getMaintenanceCalls().prepareRecovery(host, key, shard));
       } catch (IOException e) {
         if (unreachableHosts.add(host)) {
           progress.accept("No answer from " + e.getMessage());
@@ -165,14 +170,14 @@ public final class ServiceRecovery {
   /** Without a freeze, a captured group can get a receipt while operators sign. */
   private AbandonHeights planUnfrozenAbandonment(
       Roster roster, UncertifiedOrder order, Map<Integer, HostStatus> statuses) throws IOException {
-    int object = order.currentView().getShard();
+    int firstObject = Views.getObjects(order.currentView()).getFirstObject();
     return planAbandonment(
         order,
         assumption -> ReceiptHeights.planAbandonment(roster, order, statuses, assumption),
         acceptedAssumption == Assumption.UNCAPTURED ? Assumption.NONE : acceptedAssumption,
         _ ->
             "which %d hostile domains suffice for; apply the operator change '- freeze_object: %d', and run this command again"
-                .formatted(roster.getMaxFaulty(), object));
+                .formatted(roster.getMaxFaulty(), firstObject));
   }
 
   private AbandonHeights planFrozenAbandonment(
@@ -202,43 +207,46 @@ public final class ServiceRecovery {
       LongFunction<String> captureAdvisor)
       throws IOException {
     AbandonHeights action = planner.apply(assumption);
+    String name = ShardNames.describeShard(order.currentView());
+    String heading = Character.toUpperCase(name.charAt(0)) + name.substring(1);
     long firstUncapturedHeight = planner.apply(Assumption.UNCAPTURED).getFirstHeight();
     long firstTrustedHeight = planner.apply(Assumption.TRUSTED_MEMBERS).getFirstHeight();
     if (firstTrustedHeight < Math.min(firstUncapturedHeight, action.getFirstHeight())) {
       progress.accept(
-          "Object %d: too few hosts agree on height %d, which may have a receipt and is kept. If the object stays stopped, --trust-members discards that height."
-              .formatted(action.getObject(), firstTrustedHeight));
+          "%s: too few hosts agree on height %d, which may have a receipt and is kept. If the shard stays stopped, --trust-members discards that height."
+              .formatted(heading, firstTrustedHeight));
     }
     if (firstUncapturedHeight < action.getFirstHeight()) {
       throw new IOException(
-          "object %d has no receipt from height %d on, unless its group is captured, %s"
+          "%s has no receipt from height %d on, unless its group is captured, %s"
               .formatted(
-                  action.getObject(),
-                  firstUncapturedHeight,
-                  captureAdvisor.apply(action.getFirstHeight() - 1)));
+                  name, firstUncapturedHeight, captureAdvisor.apply(action.getFirstHeight() - 1)));
     }
     if (action.getFirstHeight() > order.headHeight()) {
       throw new IOException(
-          "object %d has nothing to discard: its last height, %d, or a later one may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
-              .formatted(action.getObject(), order.headHeight()));
+          "%s has nothing to discard: its last height, %d, or a later one may have a receipt, because too many replicas signed one result, are not fenced or lack the record of their results"
+              .formatted(name, order.headHeight()));
     }
 
     progress.accept(
         describeAbandonment(
-            action, firstUncapturedHeight, planner.apply(Assumption.NONE).getFirstHeight()));
+            heading,
+            action,
+            firstUncapturedHeight,
+            planner.apply(Assumption.NONE).getFirstHeight()));
     return action;
   }
 
   private static String describeAbandonment(
-      AbandonHeights action, long firstUncapturedHeight, long firstSafeHeight) {
+      String heading, AbandonHeights action, long firstUncapturedHeight, long firstSafeHeight) {
     return action.getFirstHeight() < firstSafeHeight
-        ? "Object %d: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS%s."
+        ? "%s: the requests from height %d on are discarded. Heights up to %d MAY HAVE RECEIPTS%s."
             .formatted(
-                action.getObject(),
+                heading,
                 action.getFirstHeight(),
                 firstSafeHeight - 1,
                 action.getFirstHeight() < firstUncapturedHeight ? "" : " if the group is captured")
-        : "Object %d: no height from %d on has a receipt. Their requests are discarded."
-            .formatted(action.getObject(), action.getFirstHeight());
+        : "%s: no height from %d on has a receipt. Their requests are discarded."
+            .formatted(heading, action.getFirstHeight());
   }
 }

@@ -11,6 +11,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -57,9 +58,8 @@ public final class ActivityFetcher implements AutoCloseable {
     ActivityAggregator aggregator =
         new ActivityAggregator(
             state.getRoster(), new ActivityReports(parameters, chain::findClientName, reports));
-    for (int object = 0; object < state.getObjectCount(); object++) {
-      aggregator.addObject(
-          state.getView(object), Views.getLearners(state.getGlobalState(), object));
+    for (View view : state.listViews()) {
+      aggregator.addShard(view, Views.getLearners(state.getGlobalState(), view.getShard()));
     }
     return aggregator.buildActivity();
   }

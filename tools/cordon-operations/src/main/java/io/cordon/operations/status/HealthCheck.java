@@ -5,10 +5,8 @@ import io.cordon.client.VerifiedState;
 import io.cordon.cluster.state.MissingCopies;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.proto.Parameters;
-import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Decides from a {@link StatusReport} whether a cluster has recovered from a restart or fault.
@@ -20,11 +18,10 @@ record HealthCheck(
     JsonNode report, List<String> ignoredHosts, boolean canBuildCopy, int requiredCopyCount) {
   static HealthCheck createCheck(
       Parameters parameters, VerifiedState state, JsonNode report, List<String> ignoredHosts) {
-    List<View> views = IntStream.range(0, state.getObjectCount()).mapToObj(state::getView).toList();
     return new HealthCheck(
         report,
         ignoredHosts,
-        new MissingCopies(parameters, state.getRoster(), state.getGlobalState(), views)
+        new MissingCopies(parameters, state.getRoster(), state.getGlobalState(), state.listViews())
             .canBuildCopy(),
         Endorsements.getRequiredDomainCount(state.getRoster()));
   }
@@ -50,7 +47,10 @@ record HealthCheck(
     report.path("hosts").forEach(host -> checkHost(host, problems));
     // An object has one copy a domain, and a small cluster has no other domain for it.
     long toleratedCount = ignoredHosts.stream().map(this::findDomain).distinct().count();
-    report.path("groups").forEach(group -> checkGroup(group, toleratedCount, problems));
+    StatusReport.listShards(report).forEach(group -> checkGroup(group, toleratedCount, problems));
+    for (JsonNode split : report.path("pending_splits")) {
+      problems.add("the split of objects " + split.path("objects").asText() + " is pending");
+    }
     return problems;
   }
 
@@ -86,9 +86,9 @@ record HealthCheck(
         || memberCount < Math.min(replicaCount, completeCount)
         || (completeCount + toleratedCount < copyCount && !lacksOnlyCapacity(group))) {
       problems.add(
-          "object %d has %d of %d members and %d of %d complete copies%s"
+          "shard %d has %d of %d members and %d of %d complete copies%s"
               .formatted(
-                  group.path("object").asInt(),
+                  group.path("shard").asInt(),
                   memberCount,
                   replicaCount,
                   completeCount,

@@ -58,7 +58,7 @@ public record StatusQueries(CordonClient client) {
   public Report waitUntilHealthy(List<String> ignoredHosts, long timeoutMs)
       throws InterruptedException {
     long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    ChangeHistoryCheck history = new ChangeHistoryCheck(client.getCluster()::isKnownObject);
+    ChangeHistoryCheck history = new ChangeHistoryCheck(_ -> true);
     Health health = fetchHealth(history, ignoredHosts, timeoutMs);
     while (!health.problems.isEmpty() && System.nanoTime() - endNs < 0) {
       Thread.sleep(POLL_INTERVAL_MS);
@@ -92,7 +92,8 @@ public record StatusQueries(CordonClient client) {
           ignoredHosts.stream()
               .flatMap(name -> state.getRoster().findHost(name).stream().boxed())
               .toList();
-      problems.addAll(history.listBlockers(state.getRoster(), statuses, ignored::contains));
+      problems.addAll(
+          history.listBlockers(state.getRoster(), state.listViews(), statuses, ignored::contains));
       return new Health(problems, check.listWarnings());
     } catch (IOException e) {
       return new Health(List.of(String.valueOf(e.getMessage())), List.of());

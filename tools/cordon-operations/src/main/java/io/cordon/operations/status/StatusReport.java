@@ -8,10 +8,12 @@ import io.cordon.client.HostStatuses;
 import io.cordon.client.Refusals;
 import io.cordon.client.VerifiedState;
 import io.cordon.gateway.Json;
+import io.cordon.operations.ShardNames;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -24,13 +26,16 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ShardLearners;
+import io.cordon.protocol.proto.SplitRequest;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,17 +62,19 @@ final class StatusReport {
     this.statuses = statuses;
     roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
     globalState = state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
-    for (int object = 0; state != null && object < cluster.getObjectCount(); object++) {
-      for (Member member : state.getView(object).getMembersList()) {
-        replicaCountsByHost.merge(member.getHost(), 1, Integer::sum);
+    for (View view : state == null ? List.<View>of() : state.listViews()) {
+      // A host's capacity counts objects.
+      int objectCount = Views.getObjects(view).getObjectCount();
+      for (Member member : view.getMembersList()) {
+        replicaCountsByHost.merge(member.getHost(), objectCount, Integer::sum);
       }
-      ShardLearners learners = Views.getLearners(globalState, object);
+      ShardLearners learners = Views.getLearners(globalState, view.getShard());
       Stream.of(
               learners.getCompleteHostsList(),
               learners.getIncompleteHostsList(),
               learners.getSuccessorHostsList())
           .flatMap(List::stream)
-          .forEach(host -> learnerCountsByHost.merge(host, 1, Integer::sum));
+          .forEach(host -> learnerCountsByHost.merge(host, objectCount, Integer::sum));
     }
   }
 
@@ -103,17 +110,8 @@ final class StatusReport {
           .getPendingExclusionsList()
           .forEach(pending -> pendingDomains.add(roster.getDomain(pending.getDomain()).getName()));
       addConfiguration(report);
-      for (int object = 0; object < cluster.getObjectCount(); object++) {
-        if (selectedObject == null || selectedObject == object) {
-          groups.add(describeGroup(state, object));
-          if (FrozenShards.isFrozen(globalState, object)) {
-            problems.add(FrozenShards.describeFreeze(object));
-          }
-          if (logRunning && !globalState.getTimeUnconfirmed()) {
-            explainUnavailability(state.getView(object), roster, statuses).ifPresent(problems::add);
-          }
-        }
-      }
+      addPendingSplits(report.put("shard_count", state.getShardCount()).putArray("pending_splits"));
+      groups.addAll(describeGroups(state, selectedObject, logRunning));
     }
     if (!logRunning) {
       problems.addFirst(explainStall());
@@ -131,6 +129,67 @@ final class StatusReport {
     addPurgatory(report.putArray("purgatory"));
     addExclusions(report.putArray("exclusions"));
     return report;
+  }
+
+  /** Returns one element for each object, in their order. A shard's objects share its values. */
+  private Collection<ObjectNode> describeGroups(
+      VerifiedState certified, @Nullable Integer selectedObject, boolean logRunning) {
+    Map<Integer, ObjectNode> groupsByObject = new TreeMap<>();
+    for (View view :
+        selectedObject == null
+            ? certified.listViews()
+            : List.of(certified.getViewOfObject(selectedObject))) {
+      boolean isForming = PendingSplits.isForming(globalState, view, certified.getLogTimeMs());
+      ObjectNode group = describeGroup(certified, view).put("forming", isForming);
+      Views.getObjects(view)
+          .streamObjects()
+          .filter(object -> selectedObject == null || selectedObject == object)
+          .forEach(
+              object ->
+                  groupsByObject.put(
+                      object, Json.createObject().put("object", object).setAll(group)));
+      if (!isForming) {
+        checkGroup(view, logRunning);
+      }
+    }
+    return groupsByObject.values();
+  }
+
+  /** Returns the first element of a report's {@code groups} for each shard, in shard order. */
+  static List<JsonNode> listShards(JsonNode report) {
+    Map<Integer, JsonNode> groupsByShard = new TreeMap<>();
+    report
+        .path("groups")
+        .forEach(group -> groupsByShard.putIfAbsent(group.path("shard").asInt(), group));
+    return List.copyOf(groupsByShard.values());
+  }
+
+  private void checkGroup(View view, boolean logRunning) {
+    if (Views.getLearners(globalState, view.getShard()).getLacksHolders()) {
+      problems.add(Copies.describeMissingHolders(view.getShard(), roster));
+    }
+    if (!Views.hasQuorum(view)) {
+      problems.add(
+          "%s refuses requests: it has %d members, and its quorum is %d"
+              .formatted(
+                  ShardNames.describeShard(view), view.getMembersCount(), Views.getQuorum(view)));
+    }
+    if (FrozenShards.isFrozen(globalState, view.getShard())) {
+      problems.add(FrozenShards.describeFreeze(view.getShard()));
+    }
+    if (logRunning && !globalState.getTimeUnconfirmed()) {
+      explainUnavailability(view, roster, statuses).ifPresent(problems::add);
+    }
+  }
+
+  private void addPendingSplits(ArrayNode splits) {
+    for (SplitRequest request : globalState.getSplitRequestsList()) {
+      ObjectNode split =
+          splits.addObject().put("objects", PendingSplits.getObjects(request).toString());
+      if (request.getReplicaCount() > 0) {
+        split.put("replica_count", request.getReplicaCount());
+      }
+    }
   }
 
   private void addConfiguration(ObjectNode report) {
@@ -191,6 +250,7 @@ final class StatusReport {
           domains
               .addObject()
               .put("name", domain.getName())
+              .put("site", domain.getSite())
               .put("state", domain.hasExclusion() ? "excluded" : activeState)
               .put("host_count", hosts.size())
               .put("replica_count", hosts.stream().mapToLong(this::countReplicas).sum())
@@ -244,13 +304,13 @@ final class StatusReport {
     return globalState.getDownHostsList().contains(host) ? "down" : "active";
   }
 
-  private ObjectNode describeGroup(VerifiedState certified, int object) {
-    View view = certified.getView(object);
+  private ObjectNode describeGroup(VerifiedState certified, View view) {
     ObjectNode group =
         Json.createObject()
-            .put("object", object)
+            .put("shard", view.getShard())
+            .put("shard_objects", Views.getObjects(view).toString())
             .put("view", view.getNumber())
-            .put("height", certified.getHead(object).getHeight())
+            .put("height", certified.getHead(view.getShard()).getHeight())
             .put("replica_count", view.getReplicaCount())
             .put("quorum", Views.getQuorum(view))
             .put("has_quorum", Views.hasQuorum(view));
@@ -274,11 +334,6 @@ final class StatusReport {
       }
     }
     addLearners(group, view);
-    if (!Views.hasQuorum(view)) {
-      problems.add(
-          "object %d refuses requests: it has %d members, and its quorum is %d"
-              .formatted(object, view.getMembersCount(), Views.getQuorum(view)));
-    }
     return group;
   }
 
@@ -287,9 +342,6 @@ final class StatusReport {
     int copyCount = view.getMembersCount() + learners.getCompleteHostsCount();
     int targetCount = Math.max(view.getReplicaCount(), learners.getTargetReplicaCount());
     int expectedCount = Copies.getCopyCount(cluster.getParameters(), roster, targetCount);
-    if (learners.getLacksHolders()) {
-      problems.add(Copies.describeMissingHolders(view.getShard(), roster));
-    }
     ArrayNode entries =
         group
             .put("target_replica_count", targetCount)
@@ -341,9 +393,9 @@ final class StatusReport {
     return !Views.hasQuorum(view) || servingCount >= Views.getQuorum(view)
         ? Optional.empty()
         : Optional.of(
-            "object %d cannot certify requests: %d members serve, and its quorum is %d; %s"
+            "%s cannot certify requests: %d members serve, and its quorum is %d; %s"
                 .formatted(
-                    view.getShard(),
+                    ShardNames.describeShard(view),
                     servingCount,
                     Views.getQuorum(view),
                     String.join("; ", reasons)));

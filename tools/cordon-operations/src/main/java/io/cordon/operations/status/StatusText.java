@@ -39,11 +39,19 @@ final class StatusText {
           "ALARM: automatic exclusions have reached their limit, and further domains are proven faulty: "
               + TextTable.formatCell(report.path("pending_exclusions")));
     }
+    for (JsonNode split : report.path("pending_splits")) {
+      lines.add(
+          "Pending split: objects "
+              + split.path("objects").asText()
+              + (split.has("replica_count")
+                  ? ", to " + split.path("replica_count") + " replicas"
+                  : ""));
+    }
     if (!showMembers) {
       lines.addAll(formatDomains(report.path("domains")));
       lines.addAll(formatHosts(report.path("hosts")));
     }
-    lines.addAll(formatGroups(report.path("groups")));
+    lines.addAll(formatShards(StatusReport.listShards(report)));
     if (showMembers) {
       lines.addAll(formatMembers(report.path("groups").path(0).path("members")));
       lines.addAll(formatLearners(report.path("groups").path(0).path("learners")));
@@ -63,7 +71,7 @@ final class StatusText {
 
   private static List<String> formatDomains(JsonNode domains) {
     TextTable table =
-        new TextTable("DOMAIN", "STATE", "HOSTS", "REACHABLE", "REPLICAS", "VALIDATOR");
+        new TextTable("DOMAIN", "STATE", "HOSTS", "REACHABLE", "REPLICAS", "VALIDATOR", "SITE");
     for (JsonNode domain : domains) {
       table.addRow(
           domain.path("name"),
@@ -71,7 +79,8 @@ final class StatusText {
           domain.path("host_count"),
           domain.path("reachable"),
           domain.path("replica_count"),
-          domain.at("/reported/validator"));
+          domain.at("/reported/validator"),
+          domain.path("site"));
     }
     return table.formatLines();
   }
@@ -99,9 +108,9 @@ final class StatusText {
     return appendSummary(table, omittedCount, "hosts are active and ready");
   }
 
-  private static List<String> formatGroups(JsonNode groups) {
+  private static List<String> formatShards(List<JsonNode> groups) {
     TextTable table =
-        new TextTable("OBJECT", "VIEW", "HEIGHT", "MEMBERS", "QUORUM", "COPIES", "HOSTS");
+        new TextTable("SHARD", "OBJECTS", "VIEW", "HEIGHT", "MEMBERS", "QUORUM", "COPIES", "HOSTS");
     int omittedCount = 0;
     for (JsonNode group : groups) {
       JsonNode members = group.path("members");
@@ -113,15 +122,19 @@ final class StatusText {
         continue;
       }
       table.addRow(
-          group.path("object"),
+          group.path("shard"),
+          group.path("shard_objects"),
           group.path("view"),
           group.path("height"),
-          members.size() + "/" + replicaCount,
+          members.size()
+              + "/"
+              + replicaCount
+              + (group.path("forming").asBoolean() ? " forming" : ""),
           group.path("quorum"),
           group.path("complete_copy_count") + "/" + group.path("copy_count"),
           String.join(" ", members.findValuesAsText("host")));
     }
-    return appendSummary(table, omittedCount, "objects have all their members and copies");
+    return appendSummary(table, omittedCount, "shards have all their members and copies");
   }
 
   private static List<String> formatMembers(JsonNode members) {

@@ -23,7 +23,10 @@ class ExposureTest {
       Collections.shuffle(domains, random);
       int size = 5 + object % 3;
       targets.add(
-          new Exposure.Target(List.copyOf(domains.subList(0, size)), Quorums.getGroupQuorum(size)));
+          new Exposure.Target(
+              List.copyOf(domains.subList(0, size)),
+              Quorums.getGroupQuorum(size),
+              1 + object % 11));
     }
     for (int size = 1; size <= 12; size++) {
       int coalitionSize = size;
@@ -52,7 +55,7 @@ class ExposureTest {
   @Test
   void sampledAnalysisIsMarkedAndAgreesWithTheClosedForm() {
     Exposure.Analysis analysis =
-        new Exposure(40, List.of(new Exposure.Target(List.of(0, 1, 2, 3, 4, 5, 6), 5)))
+        new Exposure(40, List.of(new Exposure.Target(List.of(0, 1, 2, 3, 4, 5, 6), 5, 1)))
             .analyzeCoalitions(13, false);
     assertThat(analysis.exact()).isFalse();
     assertThat(analysis.expectedCount()).isCloseTo(0.0268, within(0.0001));
@@ -61,12 +64,12 @@ class ExposureTest {
   }
 
   private static int countAffected(List<Exposure.Target> targets, int mask) {
-    return (int)
-        targets.stream()
-            .filter(
-                target ->
-                    target.domains().stream().filter(d -> (mask >> d & 1) == 1).count()
-                        >= target.threshold())
-            .count();
+    return targets.stream()
+        .filter(
+            target ->
+                target.domains().stream().filter(d -> (mask >> d & 1) == 1).count()
+                    >= target.threshold())
+        .mapToInt(Exposure.Target::objectCount)
+        .sum();
   }
 }

@@ -22,7 +22,7 @@ class StatusTextTest {
     assertThat(formatLines(/* showMembers= */ false))
         .contains("Copies: INCOMPLETE for 1 of 31 objects.")
         .filteredOn(line -> line.contains("d00-h00"))
-        .containsExactly("30 0 0 1/1 1 2/3 d00-h00");
+        .containsExactly("30 30 0 0 1/1 1 2/3 d00-h00");
   }
 
   @Test
@@ -37,7 +37,8 @@ class StatusTextTest {
   private ObjectNode addGroup(int completeCopyCount) {
     ObjectNode group = groups.addObject();
     group
-        .put("object", groups.size() - 1)
+        .put("shard", groups.size() - 1)
+        .put("shard_objects", groups.size() - 1)
         .put("view", 0)
         .put("height", 0)
         .put("quorum", 1)
