@@ -106,7 +106,6 @@ final class InitHostsCommand implements Callable<Integer> {
               preload.population().pharmacyCount());
       spec.setEndpoints((domain, host) -> endpoints.get(domain * hostsPerDomain + host))
           .addMaintenanceClients()
-          .setInitialStateRoots(preload.parseStateRoots())
           .setPinnedDomains(pinnedDomains)
           .setParameters(Scenario.overrideParameters(ClusterSpec.DEFAULT_PARAMETERS, parameters));
       if (shardCount != null) {
@@ -115,6 +114,7 @@ final class InitHostsCommand implements Callable<Integer> {
       labelSites(spec, endpoints.size() / hostsPerDomain);
       spec.setInitialShardRoots(
           preload.computeShardRoots(GenesisBuilder.buildGenesis(spec).genesis()));
+      spec.setInitialStateRoots(preload.parseStateRoots());
       ClusterDirectory directory = ClusterInitializer.initializeCluster(spec, outputDirectory.path);
       output.printProgress(
           "wrote " + endpoints.size() + " hosts to " + directory.getHostsDirectory());
