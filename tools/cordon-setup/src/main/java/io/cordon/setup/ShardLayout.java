@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 
 /** Assigns the objects of a new cluster to shards. */
 final class ShardLayout {
-  private static final boolean GROUPS_BY_DEFAULT = false;
   private static final int COPIES_PER_HOST = 2;
   private static final int MIN_DEFAULT_SHARD_COUNT = 8;
 
@@ -42,7 +41,7 @@ final class ShardLayout {
   int getDefaultShardCount(Roster roster, Parameters parameters) {
     int replicaCount = objects.stream().mapToInt(ObjectSpec::getReplicaCount).max().orElseThrow();
     int copyCount = Copies.getCopyCount(parameters, roster, replicaCount);
-    if (copyCount == replicaCount || !GROUPS_BY_DEFAULT) {
+    if (copyCount == replicaCount) {
       return objects.size();
     }
     int hostCount =

@@ -3,6 +3,7 @@ package io.cordon.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.protocol.Copies;
 import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Genesis;
@@ -37,6 +38,27 @@ class ShardLayoutTest {
         .isEqualTo(Limits.createDefaultParameters(2).getCheckpointIntervalMs())
         .isLessThan(buildGenesis(600, List.of(4), 600).getParameters().getCheckpointIntervalMs());
     assertThat(genesis.getMembership().getHostsList()).allMatch(host -> host.getCapacity() >= 600);
+  }
+
+  @Test
+  void theDefaultFollowsTheHostsThatCanHoldReplicas() {
+    assertThat(countDefaultShards(ClusterSpec.createLoopback(40, 10, 300, List.of(7), 1)))
+        .isEqualTo(
+            ShardLayout.computeTargetShardCount(
+                40 * 7, Copies.getCopyCount(Limits.DEFAULT_PARAMETERS, 40, 7)));
+    assertThat(countDefaultShards(ClusterSpec.createLoopback(40, 10, 3, List.of(7), 1)))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void withoutLearnersEachObjectIsItsOwnShard() {
+    ClusterSpec spec = ClusterSpec.createLoopback(10, 1, 50, List.of(5), 1);
+    spec.setParameters(spec.getParameters().toBuilder().setCopyCount(5).build());
+    assertThat(countDefaultShards(spec)).isEqualTo(50);
+  }
+
+  private static int countDefaultShards(ClusterSpec spec) {
+    return InitialShard.listShards(GenesisBuilder.buildGenesis(spec).genesis()).size();
   }
 
   private static Genesis buildGenesis(int objectCount, List<Integer> replicas, int shardCount) {
