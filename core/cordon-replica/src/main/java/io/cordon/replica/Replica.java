@@ -223,6 +223,7 @@ final class Replica implements ExecutionPipeline.Listener {
     fetcher.handleTick();
     voter.repeatVotes(/* all= */ false);
     proposer.handleTick();
+    storageRequester.handleTick();
     endorsements.handleTick();
     endorsements.requestStalledBatches(fetcher.getStalledMs());
     responder.answerDemands();

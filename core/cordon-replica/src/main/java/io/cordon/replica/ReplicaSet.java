@@ -152,6 +152,7 @@ final class ReplicaSet {
 
   void handleTick() {
     context.transferPacer.handleTick();
+    context.answerClock.handleTick();
     if (placementSeen) {
       reconcileShards();
     }

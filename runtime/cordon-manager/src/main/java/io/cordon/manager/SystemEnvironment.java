@@ -77,6 +77,11 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public int getProcessorCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public long getQueueDelayMs(TrafficClass trafficClass) {
     return network.getQueueDelayMs(trafficClass);
   }

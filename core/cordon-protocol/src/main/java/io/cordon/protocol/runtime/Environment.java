@@ -33,6 +33,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns how many processors the process may use. It is constant. */
+  default int getProcessorCount() {
+    return 1;
+  }
+
   /** See {@link HostScheduler#getQueueDelayMs}. */
   default long getQueueDelayMs(TrafficClass trafficClass) {
     return 0;

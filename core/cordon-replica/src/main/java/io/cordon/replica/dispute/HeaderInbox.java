@@ -4,6 +4,7 @@ import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.AnswerClock;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
@@ -109,6 +110,12 @@ public final class HeaderInbox {
     if (!own.equals(header.getHeader())) {
       disputes.reportHeader(source, header);
       return;
+    }
+    if (order.findPosition(execution.getExecutedHeight()) instanceof OrderLog.Position latest
+        && latest.entry.getLogTimeMs() - order.getPosition(height).entry.getLogTimeMs()
+            <= AnswerClock.MAX_HOLDER_DELAY_MS
+        && source == header.getSignature().getHost()) {
+      context.slowSigners.recordTimely(source);
     }
     complainant.acceptHeader(source, header);
     if (proposer.findCollector(order.getPosition(height).entry)

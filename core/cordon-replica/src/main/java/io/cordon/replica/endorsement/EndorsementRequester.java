@@ -1,5 +1,7 @@
 package io.cordon.replica.endorsement;
 
+import static io.cordon.replica.host.AnswerClock.HOLDER_TIMEOUT_MS;
+
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
@@ -10,6 +12,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.proto.View;
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.AnswerClock;
 import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
@@ -21,6 +24,7 @@ import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.ReplicaRole;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,23 +39,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains endorsements from proofs, while too few members and learners answer: for the receipts of
  * its own batches, and for a checkpoint that q members have reported and the log has not certified.
+ * All its timeouts run on the {@link AnswerClock}.
  */
 public final class EndorsementRequester {
   private static final long MIN_TIMEOUT_MS = 100;
   private static final int TIMEOUT_ROUNDS = 2;
-
-  /** On a busy host, more endorsers would only add to the delay. */
-  private static final int BUSY_TIMEOUT_FACTOR = 4;
-
-  private static final int BUSY_SPARE_ENDORSERS = 2;
   private static final long MIN_CHECKPOINT_TIMEOUT_MS = 250;
 
-  /**
-   * Each new signature restarts a timeout, up to this multiple, so load alone adds no endorsers.
-   */
-  private static final int MAX_TIMEOUT_FACTOR = 3;
+  /** A third of the endorsers can be silent, so each timeout asks this many further spares. */
+  private static final int SPARES_PER_TIMEOUT = 2;
 
-  private static final int MAX_DOUBLINGS = 4;
+  private static final int MAX_TIMEOUT_FACTOR = 5;
 
   /**
    * Two requests fit in before a copy claims that a batch is lost, after which it may not sign for
@@ -65,13 +63,16 @@ public final class EndorsementRequester {
     final Set<Integer> askedHosts = new LinkedHashSet<>();
     final Set<Integer> answeredHosts = new HashSet<>();
 
-    /** The members and endorsers that had not signed at a timeout. */
+    /** The endorsers that had not signed at a timeout. */
     final Set<Integer> overdueHosts = new LinkedHashSet<>();
 
     long askedAtMs;
     long progressAtMs;
     int signerCount;
     int timeoutCount;
+
+    /** Its last requests wait for the host's share. */
+    boolean queued;
 
     Demand(long height, long nowMs) {
       this.height = height;
@@ -92,6 +93,10 @@ public final class EndorsementRequester {
   private final TreeMap<Long, Demand> receiptDemands = new TreeMap<>();
   private final Map<Long, SignatureCollector> collectors = new HashMap<>();
   private @Nullable Demand checkpointDemand;
+
+  /** When holders alone last completed a receipt. */
+  private long holderReceiptMs;
+
   private long nextBatchRequestStalledMs = BATCH_REQUEST_DELAY_MS;
 
   public EndorsementRequester(
@@ -109,8 +114,8 @@ public final class EndorsementRequester {
     this.batches = batches;
     this.proposer = proposer;
     proofs = new ProofSource(context, execution, checkpoints);
-    sender = new ProofSender(context, role.getShard(), proofs);
     selector = new EndorserSelector(context, role);
+    sender = new ProofSender(context, role.getShard(), proofs, selector);
     this.complainant = complainant;
   }
 
@@ -121,7 +126,7 @@ public final class EndorsementRequester {
       return;
     }
     if (proposer.findCollector(entry) instanceof SignatureCollector collector) {
-      Demand demand = new Demand(entry.getHeight(), context.getNowMs());
+      Demand demand = new Demand(entry.getHeight(), context.answerClock.getTimeMs());
       receiptDemands.put(demand.height, demand);
       collectors.put(demand.height, collector);
       askEndorsers(demand, selector.countMissingHolders());
@@ -225,26 +230,37 @@ public final class EndorsementRequester {
   }
 
   private void checkReceiptTimeout(Demand demand, SignatureCollector collector) {
-    long nowMs = context.getNowMs();
     List<Integer> signerHosts = collector.listSignerHosts();
-    if (signerHosts.size() > demand.signerCount) {
-      demand.signerCount = signerHosts.size();
-      demand.progressAtMs = nowMs;
+    recordSigners(demand, signerHosts.size());
+    int missingCount = collector.countMissingEndorsements();
+    if (missingCount <= 0 || collector.isVerifying() || demand.queued || selector.awaitsJoins()) {
+      return;
     }
-    long timeoutMs = computeTimeoutMs(demand, MIN_TIMEOUT_MS, TIMEOUT_ROUNDS);
-    if (nowMs - demand.progressAtMs >= timeoutMs
-        || nowMs - demand.askedAtMs >= MAX_TIMEOUT_FACTOR * timeoutMs) {
-      int missingCount = collector.countMissingEndorsements();
-      if (missingCount > 0) {
-        demand.overdueHosts.addAll(demand.askedHosts);
-        role.getHolders().forEach(holder -> demand.overdueHosts.add(holder.getHost()));
-        signerHosts.forEach(demand.overdueHosts::remove);
-        repeatRequests(demand, missingCount);
-      }
+    boolean asked = !demand.askedHosts.isEmpty();
+    if (!asked && selector.countMissingHolders() > 0) {
+      askEndorsers(demand, selector.countMissingHolders());
+    } else if (context.answerClock.isOverdue(
+        demand.askedAtMs,
+        Math.max(demand.progressAtMs, asked ? 0 : holderReceiptMs),
+        computeTimeoutMs(demand, asked ? MIN_TIMEOUT_MS : HOLDER_TIMEOUT_MS, TIMEOUT_ROUNDS))) {
+      BitSet signerDomains = new BitSet();
+      signerHosts.forEach(
+          host -> signerDomains.set(context.clusterState.getRoster().getDomainOf(host)));
+      selector.recordSilentHolders(signerDomains);
+      demand.overdueHosts.addAll(demand.askedHosts);
+      signerHosts.forEach(demand.overdueHosts::remove);
+      repeatRequests(demand, missingCount);
     }
   }
 
-  /** A host is slow only if others have replaced it, so a general delay changes no ranking. */
+  private void recordSigners(Demand demand, int signerCount) {
+    if (signerCount > demand.signerCount) {
+      demand.signerCount = signerCount;
+      demand.progressAtMs = context.answerClock.getTimeMs();
+    }
+  }
+
+  /** An endorser is slow only if others have replaced it, so a general delay changes no ranking. */
   private void finishDemand(Demand demand, SignatureCollector collector) {
     receiptDemands.remove(demand.height);
     collectors.remove(demand.height);
@@ -256,6 +272,8 @@ public final class EndorsementRequester {
     if (collector.hasUsedEndorser()) {
       complainant.recordEndorsedReceipt();
       demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
+    } else if (collector.countMissingEndorsements() <= 0) {
+      holderReceiptMs = context.answerClock.getTimeMs();
     }
   }
 
@@ -265,32 +283,41 @@ public final class EndorsementRequester {
   private void requestCheckpointEndorsements() {
     Group group = role.getGroup();
     long height = findUnendorsedCheckpoint();
-    if (height == 0) {
+    if (height == 0 || selector.awaitsJoins()) {
       checkpointDemand = null;
       return;
     }
     if (checkpointDemand == null
         || checkpointDemand.height <= role.getLatestCheckpoint().getHeight()) {
-      checkpointDemand = new Demand(height, context.getNowMs());
+      checkpointDemand = new Demand(height, context.answerClock.getTimeMs());
     }
     List<Integer> reporterHosts =
         role.getHolders().stream()
             .filter(member -> Views.getReportedHeight(group, member.getReplicaId()) >= height)
             .map(Member::getHost)
             .toList();
-    long timeoutMs =
-        computeTimeoutMs(checkpointDemand, MIN_CHECKPOINT_TIMEOUT_MS, FeedMonitor.MIN_STALL_ROUNDS);
-    // The remaining members, or the endorsers of the height's receipts, may be about to report.
-    boolean expectsReports =
-        order.getPosition(height).entry.getBatchKib() > 0 || selector.countMissingHolders() == 0;
-    long delayMs =
-        checkpointDemand.timeoutCount == 0
-            ? timeoutMs * (reporterHosts.indexOf(context.localHost) + (expectsReports ? 1 : 0))
-            : timeoutMs;
-    if (context.getNowMs() - checkpointDemand.askedAtMs >= delayMs) {
+    recordSigners(checkpointDemand, reporterHosts.size());
+    if (isCheckpointOverdue(checkpointDemand, height, reporterHosts.indexOf(context.localHost))) {
       checkpointDemand.height = height;
       repeatRequests(checkpointDemand, Math.max(1, countMissingDomains(reporterHosts.size())));
     }
+  }
+
+  private boolean isCheckpointOverdue(Demand demand, long height, int reporterIndex) {
+    long timeoutMs =
+        computeTimeoutMs(demand, MIN_CHECKPOINT_TIMEOUT_MS, FeedMonitor.MIN_STALL_ROUNDS);
+    long elapsedMs = context.answerClock.getTimeMs() - demand.askedAtMs;
+    if (!demand.askedHosts.isEmpty()) {
+      return !demand.queued && elapsedMs >= timeoutMs;
+    }
+    if (selector.countMissingHolders() == 0) {
+      long holderTimeoutMs = Math.max(HOLDER_TIMEOUT_MS, timeoutMs);
+      return elapsedMs >= holderTimeoutMs * (reporterIndex + 1)
+          && context.answerClock.isOverdue(demand.askedAtMs, demand.progressAtMs, holderTimeoutMs);
+    }
+    // The endorsers of the height's receipts may be about to report.
+    boolean expectsReports = order.getPosition(height).entry.getBatchKib() > 0;
+    return elapsedMs >= timeoutMs * (reporterIndex + (expectsReports ? 1 : 0));
   }
 
   /** Returns the last uncertified checkpoint that this member and q in all have reported, or 0. */
@@ -318,40 +345,33 @@ public final class EndorsementRequester {
   }
 
   private long computeTimeoutMs(Demand demand, long minimumMs, int roundCount) {
-    long timeoutMs = Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs());
-    if (demand.askedHosts.isEmpty()
-        && selector.hasSurplusHolders()
-        && selector.countMissingHolders() == 0) {
-      timeoutMs = Math.max(timeoutMs, EndorserSelector.HOLDER_TIMEOUT_MS);
-    }
-    return timeoutMs
-        * (1 + Math.min(MAX_DOUBLINGS, demand.timeoutCount))
-        * (context.load.isBusy() ? BUSY_TIMEOUT_FACTOR : 1);
+    return Math.max(minimumMs, roundCount * context.feed.getRoundIntervalMs())
+        * Math.min(MAX_TIMEOUT_FACTOR, 1 + demand.timeoutCount);
   }
 
   private void repeatRequests(Demand demand, int missingCount) {
     demand.askedHosts.stream()
         .filter(host -> !demand.answeredHosts.contains(host))
         .forEach(host -> sender.sendRequest(host, demand.height));
-    int maxDoublings = context.load.isBusy() ? 0 : MAX_DOUBLINGS;
-    // A third of the endorsers can be silent, and a busy host's next timeout is long.
-    int spareCount =
-        context.load.isBusy() && !demand.askedHosts.isEmpty() ? BUSY_SPARE_ENDORSERS : 0;
-    askEndorsers(
-        demand, (missingCount << Math.min(maxDoublings, demand.timeoutCount++)) + spareCount);
+    askEndorsers(demand, missingCount + SPARES_PER_TIMEOUT * demand.timeoutCount++);
   }
 
   /** Asks one endorser more than {@code missingCount}, so that the slowest is not awaited. */
   private void askEndorsers(Demand demand, int missingCount) {
-    long height = demand.height;
-    demand.askedAtMs = context.getNowMs();
-    demand.progressAtMs = demand.askedAtMs;
-    if (missingCount > 0) {
-      for (int host : selector.selectHosts(demand.askedHosts, missingCount + 1)) {
-        demand.askedHosts.add(host);
-        sender.sendProofAndRequest(host, height);
-      }
+    if (missingCount <= 0) {
+      return;
     }
+    for (int host : selector.selectHosts(demand.askedHosts, missingCount + 1)) {
+      demand.askedHosts.add(host);
+      sender.sendProofAndRequest(host, demand.height);
+    }
+    demand.queued = true;
+    selector.runWithinShare(
+        /* costUs= */ 0,
+        () -> {
+          demand.queued = false;
+          demand.askedAtMs = context.answerClock.getTimeMs();
+        });
   }
 
   private long getFirstAwaitedHeight() {

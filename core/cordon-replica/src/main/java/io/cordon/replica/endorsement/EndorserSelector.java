@@ -9,6 +9,7 @@ import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.probe.WitnessSelection;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -20,11 +21,12 @@ import java.util.stream.Stream;
  * So do the shards with one preferred proposer, whose proofs and signatures thus share frames.
  */
 final class EndorserSelector {
-  /** Proofs cost far more than a wait, so holders that may only be busy get this long. */
-  static final long HOLDER_TIMEOUT_MS = 500;
+  /** After a split, all of the new shard's copies join within this time. */
+  private static final long START_PERIOD_MS = 3_000;
 
   private final ReplicaContext context;
   private final ReplicaRole role;
+  private final long startMs;
   private List<Integer> rankedDomains = List.of();
   private long rankedView = -1;
   private long rankedEpoch = -1;
@@ -32,20 +34,38 @@ final class EndorserSelector {
   EndorserSelector(ReplicaContext context, ReplicaRole role) {
     this.context = context;
     this.role = role;
+    startMs = context.answerClock.getTimeMs();
+  }
+
+  /** Returns whether the shard lacks only copies that are as new as this one, and about to join. */
+  boolean awaitsJoins() {
+    return context.answerClock.getTimeMs() - startMs < START_PERIOD_MS
+        && role.getHolders().size() < getRequiredCount()
+        && hasEnoughCopies();
+  }
+
+  /** Records that the holders outside {@code answeredDomains} have missed a timeout. */
+  void recordSilentHolders(BitSet answeredDomains) {
+    role.getHolders().stream()
+        .filter(holder -> !answeredDomains.get(holder.getDomain()))
+        .forEach(holder -> context.slowSigners.recordSlow(holder.getHost(), context.getNowMs()));
   }
 
   /**
-   * Without a surplus, one paused holder blocks the shard, so {@link #HOLDER_TIMEOUT_MS} does not
-   * apply.
+   * Runs {@code action} within the host's share for proofs. With too few copies, endorsers are the
+   * ordinary path of a request, which admission limits.
    */
-  boolean hasSurplusHolders() {
-    return role.getHolders().size()
-        > Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
+  void runWithinShare(long costUs, Runnable action) {
+    if (hasEnoughCopies()) {
+      context.proofShare.addTask(costUs, action);
+    } else {
+      action.run();
+    }
   }
 
   /** Returns how many domains the members and complete learners that are not slow leave missing. */
   int countMissingHolders() {
-    int missingCount = Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
+    int missingCount = awaitsJoins() ? 0 : getRequiredCount();
     for (Member holder : role.getHolders()) {
       missingCount -= context.slowSigners.isSlow(holder.getHost(), context.getNowMs()) ? 0 : 1;
     }
@@ -74,6 +94,15 @@ final class EndorserSelector {
         .limit(count - hosts.size())
         .forEach(hosts::add);
     return hosts;
+  }
+
+  private boolean hasEnoughCopies() {
+    return role.getGroup().getView().getMembersCount() + role.getGroup().getCandidatesCount()
+        >= getRequiredCount();
+  }
+
+  private int getRequiredCount() {
+    return Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
   }
 
   private boolean isSlow(int host) {

@@ -1,6 +1,7 @@
 package io.cordon.replica.endorsement;
 
 import com.google.protobuf.ByteString;
+import io.cordon.replica.host.ProofShare;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ShardHeight;
@@ -59,12 +60,14 @@ final class ProofSender {
   private final ReplicaContext context;
   private final int shard;
   private final ProofSource source;
+  private final EndorserSelector selector;
   private final Map<Integer, Peer> peersByHost = new TreeMap<>();
   private final Map<Integer, Transfer> waitingTransfersByHost = new TreeMap<>();
   private boolean replaying;
   private boolean stopped;
 
-  ProofSender(ReplicaContext context, int shard, ProofSource source) {
+  ProofSender(ReplicaContext context, int shard, ProofSource source, EndorserSelector selector) {
+    this.selector = selector;
     this.context = context;
     this.shard = shard;
     this.source = source;
@@ -145,7 +148,11 @@ final class ProofSender {
       } else if (!replaying && !stopped) {
         replaying =
             source.tryStartReplay(
-                transfer.firstHeight(), transfer.lastHeight(), () -> finishReplay(transfer));
+                transfer.firstHeight(),
+                transfer.lastHeight(),
+                batchKib ->
+                    selector.runWithinShare(
+                        ProofShare.getReplayCostUs(batchKib), () -> finishReplay(transfer)));
         if (!replaying) {
           waitingTransfersByHost.remove(transfer.host());
         }
@@ -194,7 +201,10 @@ final class ProofSender {
   }
 
   private void sendMessage(int host, ByteString message) {
-    context.endorsementTasks.addTask(() -> context.outbox.sendEndorsement(host, message));
+    selector.runWithinShare(
+        ProofShare.getSendCostUs(message.size()),
+        () ->
+            context.endorsementTasks.addTask(() -> context.outbox.sendEndorsement(host, message)));
   }
 
   private Peer getPeer(int host, long height) {

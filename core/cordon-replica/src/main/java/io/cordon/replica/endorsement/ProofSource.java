@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,9 +111,10 @@ final class ProofSource {
 
   /**
    * Starts to compute the proof of {@code firstHeight}, and of later heights as far as they fit.
-   * Returns false if an input is missing. The caller starts one replay at a time.
+   * Returns false if an input is missing. The caller starts one replay at a time. {@code callback}
+   * gets the KiB of the replayed batches.
    */
-  boolean tryStartReplay(long firstHeight, long lastHeight, Runnable callback) {
+  boolean tryStartReplay(long firstHeight, long lastHeight, LongConsumer callback) {
     if (!(findCursor(firstHeight - 1) instanceof Cursor start)) {
       return false;
     }
@@ -133,7 +135,11 @@ final class ProofSource {
         replay -> {
           cursor = replay.end();
           replay.items().forEach(replayed::addItem);
-          callback.run();
+          callback.accept(
+              steps.stream()
+                  .limit(replay.end().height() - start.height())
+                  .mapToLong(step -> step.input().entry().getBatchKib())
+                  .sum());
         });
     return true;
   }

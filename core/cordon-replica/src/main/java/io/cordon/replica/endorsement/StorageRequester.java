@@ -6,8 +6,11 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.Member;
+import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.View;
+import io.cordon.replica.host.AnswerClock;
 import io.cordon.replica.host.FeedMonitor;
+import io.cordon.replica.host.ProofShare;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.store.ReplicaRole;
@@ -17,12 +20,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks endorsers to store one proposer's batches, where the log cannot order them because too few
  * members and learners have voted.
  */
 public final class StorageRequester {
+  /** The log first names a batch this long after q members have voted for it. */
+  private static final int NOTICE_DELAY_ROUNDS = 3;
+
+  /** A busy host submits its votes every third round. */
+  private static final int MIN_HOLDER_TIMEOUT_ROUNDS = NOTICE_DELAY_ROUNDS + 2;
+
+  private static final long MIN_REPEAT_DELAY_MS = 100;
   private static final long MIN_EAGER_PERIOD_MS = 2_000;
   private static final long MAX_EAGER_PERIOD_MS = 32_000;
 
@@ -35,10 +46,18 @@ public final class StorageRequester {
     /** The domains of the holders and endorsers that have had the batch. */
     final BitSet askedDomains = new BitSet();
 
-    long firstNoticeMs = Long.MAX_VALUE;
+    /** From the latest notice, or null if none has come since the last send. */
+    @Nullable BitSet voterDomains;
+
+    /** On the {@link AnswerClock}. */
+    long firstNoticeMs;
+
     long nextSendCommitIndex;
     int sendCount;
     int doublingCount;
+
+    /** Its last messages wait for the host's share. */
+    boolean queued;
 
     Proposal(Batch batch) {
       this.batch = batch;
@@ -50,7 +69,16 @@ public final class StorageRequester {
   private final EndorserSelector selector;
   private final Map<ByteString, Proposal> proposalsByDigest = new LinkedHashMap<>();
 
-  /** Until then, endorsers get each new batch at once. The period doubles while a fault lasts. */
+  /** When holders alone last got a batch ordered, on the {@link AnswerClock}. */
+  private long holderOrderMs;
+
+  /**
+   * Holders have missed a second timeout of this fault, although their headers had arrived. The log
+   * does not show when they vote again, so new batches go to endorsers until {@link #eagerEndMs}.
+   */
+  private boolean votesWithheld;
+
+  /** The period doubles while a fault lasts. */
   private long eagerEndMs = Long.MIN_VALUE / 2;
 
   private long eagerPeriodMs;
@@ -73,34 +101,47 @@ public final class StorageRequester {
     role.getHolders().forEach(holder -> proposal.askedDomains.set(holder.getDomain()));
     View view = role.getGroup().getView();
     if (Endorsements.isRequired(context.clusterState, view)
-        && (context.getNowMs() < eagerEndMs || selector.countMissingHolders() > 0)) {
+        && ((votesWithheld && context.getNowMs() < eagerEndMs)
+            || selector.countMissingHolders() > 0)) {
       sendBatch(proposal);
     }
   }
 
   public void applyUpdate(GroupUpdate update) {
-    update.getEntriesList().forEach(entry -> proposalsByDigest.remove(entry.getBatchDigest()));
+    for (OrderEntry entry : update.getEntriesList()) {
+      if (proposalsByDigest.remove(entry.getBatchDigest()) instanceof Proposal ordered
+          && ordered.sendCount == 0) {
+        holderOrderMs = context.answerClock.getTimeMs();
+      }
+    }
     long logTimeMs = context.clusterState.getLogTimeMs();
     proposalsByDigest.values().removeIf(proposal -> proposal.batch.getExpiryMs() < logTimeMs);
     for (int index = 0; index < update.getUnderreplicatedBatchDigestsCount(); index++) {
       if (proposalsByDigest.get(update.getUnderreplicatedBatchDigests(index))
               instanceof Proposal proposal
           && index < update.getUnderreplicatedVoterDomainsCount()) {
-        handleNotice(
-            proposal, BitSet.valueOf(update.getUnderreplicatedVoterDomains(index).toByteArray()));
+        if (proposal.voterDomains == null || proposal.queued) {
+          proposal.firstNoticeMs = context.answerClock.getTimeMs();
+        }
+        proposal.voterDomains =
+            BitSet.valueOf(update.getUnderreplicatedVoterDomains(index).toByteArray());
+      }
+    }
+    handleTick();
+  }
+
+  public void handleTick() {
+    for (Proposal proposal : proposalsByDigest.values()) {
+      if (proposal.voterDomains instanceof BitSet voterDomains && isOverdue(proposal)) {
+        handleTimeout(proposal, voterDomains);
       }
     }
   }
 
-  private void handleNotice(Proposal proposal, BitSet voterDomains) {
+  private void handleTimeout(Proposal proposal, BitSet voterDomains) {
     long nowMs = context.getNowMs();
-    proposal.firstNoticeMs = Math.min(proposal.firstNoticeMs, nowMs);
-    if (context.clusterState.getCommitIndex() < proposal.nextSendCommitIndex
-        || (((proposal.sendCount == 0 && selector.hasSurplusHolders())
-                || context.probes.saturation().getAsDouble() >= 1)
-            && nowMs - proposal.firstNoticeMs < EndorserSelector.HOLDER_TIMEOUT_MS)) {
-      return;
-    }
+    selector.recordSilentHolders(voterDomains);
+    votesWithheld = isFaultRecent() && (votesWithheld || proposal.sendCount == 0);
     if (nowMs >= eagerEndMs) {
       eagerPeriodMs =
           isFaultRecent() ? Math.min(MAX_EAGER_PERIOD_MS, 2 * eagerPeriodMs) : MIN_EAGER_PERIOD_MS;
@@ -116,6 +157,22 @@ public final class StorageRequester {
     proposalsByDigest.values().stream()
         .filter(other -> other.sendCount == 0)
         .forEach(this::sendBatch);
+  }
+
+  private boolean isOverdue(Proposal proposal) {
+    if (proposal.queued || selector.awaitsJoins()) {
+      return false;
+    }
+    if (proposal.sendCount > 0) {
+      return context.clusterState.getCommitIndex() >= proposal.nextSendCommitIndex
+          && context.answerClock.getTimeMs() - proposal.firstNoticeMs >= MIN_REPEAT_DELAY_MS;
+    }
+    long roundMs = context.feed.getRoundIntervalMs();
+    return selector.countMissingHolders() > 0
+        || context.answerClock.isOverdue(
+            proposal.firstNoticeMs - NOTICE_DELAY_ROUNDS * roundMs,
+            holderOrderMs,
+            Math.max(AnswerClock.HOLDER_TIMEOUT_MS, MIN_HOLDER_TIMEOUT_ROUNDS * roundMs));
   }
 
   private boolean isFaultRecent() {
@@ -134,15 +191,23 @@ public final class StorageRequester {
     forgetOldFault();
     proposal.doublingCount = doublingCount;
     proposal.sendCount++;
-    proposal.firstNoticeMs = Long.MAX_VALUE;
-    proposal.nextSendCommitIndex =
-        context.clusterState.getCommitIndex()
-            + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
-    for (int host : selectEndorsers()) {
-      proposal.askedDomains.set(context.clusterState.getRoster().getDomainOf(host));
-      context.outbox.sendEndorsement(
-          host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
-    }
+    proposal.voterDomains = null;
+    proposal.queued = true;
+    List<Integer> hosts = selectEndorsers();
+    hosts.forEach(
+        host -> proposal.askedDomains.set(context.clusterState.getRoster().getDomainOf(host)));
+    selector.runWithinShare(
+        hosts.size() * ProofShare.getSendCostUs(proposal.batch.getSerializedSize()),
+        () -> {
+          proposal.queued = false;
+          proposal.nextSendCommitIndex =
+              context.clusterState.getCommitIndex()
+                  + (long) proposal.sendCount * FeedMonitor.MIN_STALL_ROUNDS;
+          for (int host : hosts) {
+            context.outbox.sendEndorsement(
+                host, EndorsementMessage.newBuilder().addProposals(proposal.batch));
+          }
+        });
   }
 
   /** Every endorser verifies all signatures and takes room in a block, so only a few are spares. */

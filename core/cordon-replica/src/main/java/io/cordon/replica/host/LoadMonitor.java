@@ -16,7 +16,7 @@ public final class LoadMonitor {
   static final long SATURATED_DELAY_MS = 30;
 
   /** At this average delay, the host's processor is rarely idle. */
-  private static final long BUSY_DELAY_MS = 5;
+  static final long BUSY_DELAY_MS = 5;
 
   private static final long SAMPLE_INTERVAL_MS = 50;
 
@@ -61,6 +61,11 @@ public final class LoadMonitor {
   long getDelayMs() {
     scheduleSample();
     return Math.max(latestDelayMs, environment.getMonotonicTimeMs() - dueMs);
+  }
+
+  /** Starts no sample, so an idle host can call it on a timer. */
+  double getAverageDelayMs() {
+    return averageDelayMs;
   }
 
   /** Returns the average delay as a fraction of {@link #SATURATED_DELAY_MS}. */

@@ -90,6 +90,8 @@ public final class ReplicaContext {
 
   public final BatchCache batchCache = new BatchCache();
   public final SlowSigners slowSigners = new SlowSigners();
+  public final AnswerClock answerClock = new AnswerClock(this);
+  public final ProofShare proofShare;
   public final ProofWindows proofWindows = new ProofWindows(this);
   public final TaskBatcher endorsementTasks = new TaskBatcher(this);
 
@@ -129,6 +131,7 @@ public final class ReplicaContext {
     signer = new HeaderSigner(host, outputs, feed, load);
     freezes = new FreezeStore(environment, clusterState);
     transferPacer = new TransferPacer(load);
+    proofShare = new ProofShare(environment);
     metrics = new ReplicaMetrics(environment.getMetrics());
     resultHeaders = new ResultHeaders(cluster);
     disputedHeaders = new ResultHeaders(cluster.createSanctionIdentity());

@@ -3,7 +3,7 @@ package io.cordon.replica.host;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The hosts whose signatures this host has recently had to replace with other domains'. */
+/** The holders and endorsers that have missed a timeout of this host, and not answered since. */
 public final class SlowSigners {
   /** A silent host thus delays the batches of one timeout in this period. */
   private static final long AVOIDANCE_MS = 30_000;

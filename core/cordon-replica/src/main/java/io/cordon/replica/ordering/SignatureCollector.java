@@ -93,6 +93,11 @@ public final class SignatureCollector {
     return complete && endorsements.stream().anyMatch(signature -> signature.getReplicaId() == 0);
   }
 
+  /** Returns whether a signature has arrived that this host has yet to verify. */
+  public boolean isVerifying() {
+    return verifyingCount + verifyingEndorsementCount > 0;
+  }
+
   /** Returns the hosts of the verified signatures and endorsements. */
   public List<Integer> listSignerHosts() {
     return listVerified().stream().map(HeaderSignature::getHost).toList();

@@ -57,6 +57,9 @@ public final class Voter {
   /** The unexpired batches for which a witness has demanded a vote. */
   private final Set<StoredBatch> demandedBatches = new LinkedHashSet<>();
 
+  /** After a split, the first batches reach most copies before they have seen their joins. */
+  private final Map<StoredBatch, Proposal> proposalsBeforeJoin = new LinkedHashMap<>();
+
   private final Map<Integer, RoundBucket> tokensByDomain = new HashMap<>();
 
   /** No vote of {@link #nextVotes} is due before this time. */
@@ -70,7 +73,10 @@ public final class Voter {
     this.execution = execution;
   }
 
-  /** Handles a batch that is not known to be ordered. An incomplete learner only keeps it. */
+  /**
+   * Handles a batch that is not known to be ordered. An incomplete learner votes once it has
+   * joined.
+   */
   public void acceptProposal(Proposal proposal) {
     int host = proposal.host();
     ByteString digest = proposal.digest();
@@ -86,14 +92,23 @@ public final class Voter {
     if (role.isHolder()) {
       stored.bundleDigest = proposal.bundleDigest();
       stored.bundleIndex = proposal.bundleIndex();
-      context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
-      // A copy with a gap in its order cannot tell which batches the log has ordered.
-      BatchBudget.Reservation reservation =
-          context.voterBudget.reserveBatch(
-              host, batch, execution.hasCompleteOrder() ? stored::isOrdered : () -> true);
-      context.batchQueue.addJob(
-          host, new AuthenticationJob(stored, batch, proposal.tags(), reservation));
+      authenticateProposal(stored, proposal);
+    } else if (proposalsBeforeJoin.size() < Proposer.MAX_UNORDERED_BATCHES) {
+      proposalsBeforeJoin.put(stored, proposal);
     }
+  }
+
+  private void authenticateProposal(StoredBatch stored, Proposal proposal) {
+    context.schedule.syncBeforeSubmission(batches, () -> startVoting(stored));
+    // A copy with a gap in its order cannot tell which batches the log has ordered.
+    BatchBudget.Reservation reservation =
+        context.voterBudget.reserveBatch(
+            proposal.host(),
+            proposal.batch(),
+            execution.hasCompleteOrder() ? stored::isOrdered : () -> true);
+    context.batchQueue.addJob(
+        proposal.host(),
+        new AuthenticationJob(stored, proposal.batch(), proposal.tags(), reservation));
   }
 
   /** Votes for {@code stored} if it has become both authentic and durable. */
@@ -144,6 +159,11 @@ public final class Voter {
 
   /** Submits the votes that are due, or with {@code all} every vote that has had no effect yet. */
   public void repeatVotes(boolean all) {
+    proposalsBeforeJoin.keySet().removeIf(stored -> stored.isOrdered() || isExpired(stored));
+    if (role.isHolder()) {
+      proposalsBeforeJoin.forEach(this::authenticateProposal);
+      proposalsBeforeJoin.clear();
+    }
     nextVotes.keySet().removeIf(this::isSettled);
     demandedBatches.removeIf(this::isExpired);
     if (all) {
@@ -157,7 +177,7 @@ public final class Voter {
 
   /** Returns false if {@link #repeatVotes} has nothing to submit yet. */
   public boolean mayHaveDueVote() {
-    return earliestDueMs <= context.getNowMs();
+    return earliestDueMs <= context.getNowMs() || !proposalsBeforeJoin.isEmpty();
   }
 
   private boolean isValidProposal(int host, Batch batch, ByteString tags) {
