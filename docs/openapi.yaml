@@ -1,1 +1,1 @@
-../cordon-gateway/src/main/resources/io/cordon/gateway/openapi.yaml
+../clients/cordon-gateway/src/main/resources/io/cordon/gateway/openapi.yaml
