@@ -6,6 +6,7 @@ import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,7 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
           Pattern.CASE_INSENSITIVE);
   private static final Pattern POSTGRES_URL =
       Pattern.compile(
-          "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<host>[^/?@]+)(?<path>/[^?@]*)?(?:\\?(?<query>.*))?",
+          "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<host>[^/?@]*)(?:/(?<dbname>[^?@]*))?(?:\\?(?<query>.*))?",
           Pattern.CASE_INSENSITIVE);
 
   private static final int STATEMENT_TIMEOUT_SECONDS = 60;
@@ -56,7 +57,7 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
   }
 
   static DatabaseAddress parsePostgresUrl(
-      String location, boolean readOnly, Map<String, String> environment) {
+      String location, boolean readOnly, Map<String, String> environment) throws IOException {
     Matcher url = POSTGRES_URL.matcher(location);
     if (!url.matches()) {
       throw new IllegalArgumentException(
@@ -73,9 +74,10 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
       properties.setProperty("socketFactory", WriteTimeoutSocketFactory.class.getName());
     }
     PostgresOptions.applyEnvironment(properties, environment);
-    for (String key : List.of("user", "password")) {
-      if (url.group(key) instanceof String value) {
-        properties.setProperty(key, decodeComponent(value));
+    PostgresServers.applyAuthority(properties, decodeComponent(url.group("host")));
+    for (String option : List.of("user", "password", "dbname")) {
+      if (url.group(option) instanceof String value && !value.isEmpty()) {
+        PostgresOptions.setOption(properties, option, decodeComponent(value));
       }
     }
     for (String option : Objects.requireNonNullElse(url.group("query"), "").split("&", -1)) {
@@ -91,7 +93,11 @@ record DatabaseAddress(String jdbcUrl, Properties properties, String name, boole
             + " "
             + properties.getProperty("options", ""));
     String name =
-        "postgresql://" + url.group("host") + Objects.requireNonNullElse(url.group("path"), "/");
+        "postgresql://%s/%s"
+            .formatted(
+                PostgresServers.formatAuthority(properties),
+                URLEncoder.encode(properties.getProperty("PGDBNAME", ""), UTF_8));
+    PostgresTls.applyRules(properties, environment);
     return new DatabaseAddress("jdbc:" + name, properties, name, /* isPostgres= */ true);
   }
 
