@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays the first start after a boot until NTP has set the clock, which may have stood still while
- * the machine was off. Only a host that has had NTP waits: a file names the last boot in which its
- * clock was synchronized.
+ * Delays the first start after a reboot until NTP has set the clock, which may have stood still
+ * while the machine was off, or until an operator has verified it. A file names the last boot in
+ * which a manager ran, so a new data directory does not wait.
  */
 final class ClockSynchronization {
   static final String FILE_NAME = "clock-synchronized";
@@ -61,7 +61,7 @@ final class ClockSynchronization {
     return true;
   }
 
-  /** Records this boot once its clock is synchronized, which can be long after the start. */
+  /** Records this boot after {@link #waitForClock}, and repeats a write that fails. */
   void startRecording(CompletableFuture<Void> termination) {
     if (!recordBoot()) {
       Thread.ofPlatform()
@@ -91,11 +91,11 @@ final class ClockSynchronization {
       if (!(reader.readClock().orElse(null) instanceof KernelClock clock)) {
         return true;
       }
-      if (clock.isSynchronized() && !readBootId().equals(Optional.of(clock.bootId()))) {
+      if (!readBootId().equals(Optional.of(clock.bootId()))) {
         DurableFiles.replacePrivateFile(
             bootIdFile, output -> output.write(clock.bootId().getBytes(US_ASCII)));
       }
-      return clock.isSynchronized();
+      return true;
     } catch (IOException e) {
       LOG.debug("{} cannot be written: {}", bootIdFile, e.toString());
       return false;

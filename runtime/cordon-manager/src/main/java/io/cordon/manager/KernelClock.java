@@ -24,15 +24,31 @@ record KernelClock(String bootId, boolean isSynchronized) {
   /** The value of {@code maxerror} without NTP. {@code timedatectl} applies the same limit. */
   private static final long UNSYNCHRONIZED_ERROR_US = 16_000_000;
 
-  /** Returns empty on other systems, and if a sandbox such as the systemd unit denies the call. */
+  /**
+   * At its start ntpd sets {@code maxerror} to its limit of 16 s, without converting that to
+   * microseconds. Until an NTP client sets another value, the kernel adds 500 each second.
+   */
+  private static final long NTPD_INITIAL_ERROR_US = 16;
+
+  private static final long ERROR_GROWTH_US_PER_SECOND = 500;
+
+  /** Returns empty on other systems. If a sandbox denies the call, the clock is unsynchronized. */
   static Optional<KernelClock> readClock() throws IOException {
     if (!Files.isReadable(BOOT_ID_FILE)) {
       return Optional.empty();
     }
-    String bootId = Files.readString(BOOT_ID_FILE).strip();
-    return Libc.findFunction("adjtimex", ADDRESS)
-        .flatMap(KernelClock::readMaxErrorUs)
-        .map(errorUs -> new KernelClock(bootId, errorUs < UNSYNCHRONIZED_ERROR_US));
+    long maxErrorUs =
+        Libc.findFunction("adjtimex", ADDRESS)
+            .flatMap(KernelClock::readMaxErrorUs)
+            .orElse(UNSYNCHRONIZED_ERROR_US);
+    return Optional.of(
+        new KernelClock(Files.readString(BOOT_ID_FILE).strip(), isMeasuredError(maxErrorUs)));
+  }
+
+  /** One measurement in 500 looks like ntpd's initial value, which costs one NTP poll interval. */
+  static boolean isMeasuredError(long maxErrorUs) {
+    return maxErrorUs < UNSYNCHRONIZED_ERROR_US
+        && maxErrorUs % ERROR_GROWTH_US_PER_SECOND != NTPD_INITIAL_ERROR_US;
   }
 
   /** With {@code modes} 0, the call changes nothing and needs no privilege. */

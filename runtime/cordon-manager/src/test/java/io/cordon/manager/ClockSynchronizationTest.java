@@ -20,9 +20,22 @@ class ClockSynchronizationTest {
   @TempDir Path directory;
 
   @Test
-  void aHostThatNeverHadNtpStartsWithoutIt() throws IOException {
+  void aHostThatNeverHadNtpWaitsAfterARebootUntilItsClockIsVerified() throws IOException {
+    assertThat(startsAtOnce(new KernelClock("first", false))).isTrue();
     createSynchronization(new KernelClock("first", false)).startRecording(TERMINATED);
-    assertThat(startsAtOnce(new KernelClock("second", false))).isTrue();
+
+    assertThat(startsAtOnce(new KernelClock("first", false))).isTrue();
+    assertThat(startsAtOnce(new KernelClock("second", false))).isFalse();
+  }
+
+  @Test
+  void theInitialErrorOfNtpdIsNoSynchronizationAtAnyAge() {
+    for (long ageSeconds = 0; ageSeconds < 40_000; ageSeconds++) {
+      assertThat(KernelClock.isMeasuredError(Math.min(16_000_000, 16 + 500 * ageSeconds)))
+          .isFalse();
+    }
+    // systemd-timesyncd sets 0.
+    assertThat(List.of(0L, 1_500L, 23_817L)).allMatch(KernelClock::isMeasuredError);
   }
 
   @Test
@@ -37,14 +50,10 @@ class ClockSynchronizationTest {
   }
 
   @Test
-  void aSynchronizationAfterTheStartIsRecordedAndEndsTheNextWait() throws Exception {
+  void aSynchronizationEndsTheWait() throws Exception {
     CompletableFuture<Void> termination =
         new CompletableFuture<Void>().completeOnTimeout(null, 60, SECONDS);
-    createSynchronization(new KernelClock("first", false), new KernelClock("first", true))
-        .startRecording(termination);
-    while (!termination.isDone() && startsAtOnce(new KernelClock("second", false))) {
-      Thread.sleep(20);
-    }
+    createSynchronization(new KernelClock("first", false)).startRecording(termination);
     assertThat(startsAtOnce(new KernelClock("second", false))).isFalse();
 
     assertThat(
