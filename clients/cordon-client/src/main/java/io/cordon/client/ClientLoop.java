@@ -220,6 +220,7 @@ final class ClientLoop implements ClientEnvironment, ClientTransport.Listener {
   @Override
   public void shareState(VerifiedState state) {
     queries.adoptState(state);
+    transport.prefetchAddresses(state.getRoster());
   }
 
   @Override

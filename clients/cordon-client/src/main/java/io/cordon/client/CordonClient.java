@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.VerifiableRecord;
+import io.cordon.transport.DescriptorLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -111,6 +112,8 @@ public final class CordonClient implements AutoCloseable {
               workers,
               revoked -> revocationListener.accept(revoked)));
     }
+    DescriptorLimits.findClientShortage(loops.size() * cluster.getGenesisRoster().getHostCount())
+        .ifPresent(LOGGER::warn);
     revocations = new Revocations(cluster, queries);
     keyFilter =
         new RevokedKeyFilter(

@@ -8,6 +8,7 @@ import io.cordon.client.RequestOptions;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.files.EpochFile;
 import io.cordon.protocol.files.JsonFiles;
+import io.cordon.transport.DescriptorLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
@@ -48,7 +49,8 @@ import org.slf4j.LoggerFactory;
 /** The HTTP API. A caller acts as the client key of its token or certificate. */
 public final class Gateway implements AutoCloseable {
   static final int MAX_BODY_BYTES = HttpServer.MAX_BODY_BYTES;
-  static final int MAX_CONNECTIONS = 16_384;
+  static final int MAX_CONNECTIONS =
+      DescriptorLimits.computeServerConnections(DescriptorLimits.readProcessLimit(), 16_384);
 
   public static final long VERSION_POLL_INTERVAL_MS = 500;
 

@@ -35,13 +35,17 @@ final class Acceptor {
   private final io.netty.channel.Channel serverSocket;
   private final SequencedSet<SocketChannel> pendingSockets = new LinkedHashSet<>();
   private final LruCache<Long, TokenBucket> acceptLimits = new LruCache<>(MAX_TRACKED_ADDRESSES);
+  private int maxPendingHandshakes = MAX_PENDING_HANDSHAKES;
 
   interface Callback {
     /** Returns the membership entry of {@code host} if it may connect now. */
     Host getActivePeer(int host) throws InvalidMessageException;
 
-    /** Runs one step of a handshake with a peer at {@code addressGroupId} as a later event. */
-    void submitHandshakeTask(long addressGroupId, Runnable task);
+    /** See {@link AddressGroups}. */
+    long assignAddressGroup(InetAddress address);
+
+    /** Runs one step of a handshake with a peer at {@code address} as a later event. */
+    void submitHandshakeTask(InetAddress address, Runnable task);
 
     void onPeerAccepted(int host, ConnectionKind kind, SocketChannel socket);
 
@@ -83,6 +87,10 @@ final class Acceptor {
     serverSocket = binding.channel();
   }
 
+  void setMaxPendingHandshakes(int handshakeCount) {
+    maxPendingHandshakes = handshakeCount;
+  }
+
   void startAccepting() {
     serverSocket.config().setAutoRead(true);
   }
@@ -94,20 +102,20 @@ final class Acceptor {
       return;
     }
     // Evicting the oldest, and not refusing the newest, keeps idle sockets from locking peers out.
-    if (pendingSockets.size() == MAX_PENDING_HANDSHAKES) {
+    while (pendingSockets.size() >= maxPendingHandshakes) {
       pendingSockets.removeFirst().close();
     }
     pendingSockets.add(socket);
-    long groupId = AddressGroups.getGroupId(socket.remoteAddress().getAddress());
+    InetAddress address = socket.remoteAddress().getAddress();
     socket
         .pipeline()
-        .addLast(new HandshakeGate(task -> callback.submitHandshakeTask(groupId, task)));
+        .addLast(new HandshakeGate(task -> callback.submitHandshakeTask(address, task)));
     new AcceptingHandshake(socket).startHandshake(socket, tlsContext);
   }
 
   private boolean tryAcquireAccept(InetAddress address) {
     long nowMs = IoLoop.getMonotonicTimeMs();
-    long groupId = AddressGroups.getGroupId(address);
+    long groupId = callback.assignAddressGroup(address);
     TokenBucket limit = acceptLimits.get(groupId);
     if (limit == null) {
       limit = new TokenBucket(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, nowMs);

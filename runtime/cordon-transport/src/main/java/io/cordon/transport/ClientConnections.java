@@ -28,7 +28,6 @@ final class ClientConnections {
       Channel.CLIENT.getMaxMessageBytes() + MAX_BACKLOG_BYTES;
 
   private final IoLoop loop;
-  private final int maxConnectionCount;
   private final InboundPriorities priorities;
   private final TransportCounters counters;
   private final BiConsumer<ClientConnection, ByteString> receiver;
@@ -37,6 +36,7 @@ final class ClientConnections {
   private final BufferBudget bufferBudget = new BufferBudget(64 << 20);
   private final SequencedSet<Client> clientsByLastUse = new LinkedHashSet<>();
   private final Map<Long, Source> sources = new HashMap<>();
+  private int maxConnectionCount;
   private long nextId;
 
   ClientConnections(
@@ -52,6 +52,10 @@ final class ClientConnections {
     this.receiver = receiver;
   }
 
+  void setMaxConnectionCount(int connectionCount) {
+    maxConnectionCount = connectionCount;
+  }
+
   int getConnectionCount() {
     return clientsByLastUse.size();
   }
@@ -61,7 +65,7 @@ final class ClientConnections {
   }
 
   void addClient(SocketChannel socket) {
-    if (clientsByLastUse.size() >= maxConnectionCount) {
+    while (clientsByLastUse.size() >= maxConnectionCount) {
       counters.rejectedConnections().accept(1);
       Collections.max(
               clientsByLastUse, Comparator.comparingInt(client -> client.source.connectionCount))
@@ -99,7 +103,7 @@ final class ClientConnections {
     Client(SocketChannel socket) {
       source =
           sources.computeIfAbsent(
-              AddressGroups.getGroupId(socket.remoteAddress().getAddress()), Source::new);
+              priorities.assignAddressGroup(socket.remoteAddress().getAddress()), Source::new);
       source.connectionCount++;
       ConnectionLimits limits =
           new ConnectionLimits(

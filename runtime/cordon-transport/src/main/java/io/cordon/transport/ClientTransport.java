@@ -3,11 +3,13 @@ package io.cordon.transport;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.Metrics;
 import io.cordon.protocol.runtime.TrafficClass;
+import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,14 +63,16 @@ public final class ClientTransport implements AutoCloseable {
       new HostScheduler(loop.createSchedulerDriver(), NO_METRICS, /* domainCount= */ 1);
 
   private final Map<Integer, ByteBudget> inboundBudgetsByDomain = new HashMap<>();
+  private final NameResolver resolver = new NameResolver(loop, InetAddress::getAllByName);
   private final Dialer dialer;
   private final Listener listener;
   private final Map<Integer, Link> linksByHost = new HashMap<>();
   private final Map<Integer, AtomicLong> receivedBytesByHost = new ConcurrentHashMap<>();
+  private long prefetchedEpoch = -1;
 
   public ClientTransport(ClusterIdentity cluster, Listener listener) {
     this.listener = listener;
-    this.dialer = new Dialer(loop, cluster, null, null);
+    this.dialer = new Dialer(loop, cluster, resolver, null, null);
   }
 
   /** Returns the bytes that {@code host} has sent so far, including incomplete messages. */
@@ -105,6 +109,21 @@ public final class ClientTransport implements AutoCloseable {
   /** Dials {@code host} before its first message, unless a connection exists or is being made. */
   public void prepareConnection(int host, Host endpoint) {
     loop.execute(() -> getLink(host, endpoint).prepareConnection());
+  }
+
+  /**
+   * Resolves the hosts' names once an epoch, so that a first dial can be during an outage of DNS.
+   * Call it on the event loop.
+   */
+  public void prefetchAddresses(Roster roster) {
+    if (roster.getEpoch() != prefetchedEpoch) {
+      prefetchedEpoch = roster.getEpoch();
+      for (int host = 0; host < roster.getHostCount(); host++) {
+        if (roster.isActiveHost(host)) {
+          resolver.prefetchName(roster.getHost(host).getAddress(), _ -> {});
+        }
+      }
+    }
   }
 
   @Override

@@ -65,6 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final FrameDecoder decoder;
   private final OutboundQueue outbound;
   private final AcknowledgementMonitor acknowledgements;
+  private final KeepAliveMonitor keepAlives = new KeepAliveMonitor();
   private final Queue<InputBuffer> input = new ArrayDeque<>();
   private final long establishedAtMs = IoLoop.getMonotonicTimeMs();
 
@@ -81,6 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean backlogged;
 
   private boolean frameTimerScheduled;
+  private boolean keepAliveCheckScheduled;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -117,6 +119,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     counters.sentMessages().accept(1);
+    keepAlives.onMessageQueued();
+    scheduleKeepAliveCheck();
     scheduleFlush();
     return true;
   }
@@ -197,6 +201,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       if (overheadBytes > MAX_OVERHEAD_BYTES) {
         taskPending = true;
+        scheduleKeepAliveCheck();
         scheduler.submitTask(null, this::chargeOverhead);
       } else if (readNextChannel() instanceof Channel channel) {
         submitDecoding(channel);
@@ -224,6 +229,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void submitDecoding(Channel channel) {
     taskPending = true;
+    keepAlives.onMessageProgress();
+    scheduleKeepAliveCheck();
     scheduler.submitTask(channel, () -> decodeFrame(channel));
   }
 
@@ -300,6 +307,40 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void scheduleKeepAliveCheck() {
+    if (!keepAliveCheckScheduled && !loop.isClosing()) {
+      keepAliveCheckScheduled = true;
+      loop.schedule(loop.getKeepAliveIntervalMs(), this::checkKeepAlives);
+    }
+  }
+
+  private void checkKeepAlives() {
+    keepAliveCheckScheduled = false;
+    if (closed || !socket.isActive()) {
+      return;
+    }
+    switch (keepAlives.checkConnection(taskPending, !outbound.isEmpty())) {
+      case NONE -> {}
+      case SEND_KEEP_ALIVE -> sendKeepAlive();
+      case CLOSE -> {
+        LOG.atInfo().addKeyValue("address", socket.remoteAddress()).log("connection stalled");
+        socket.config().setSoLinger(0);
+        close();
+      }
+    }
+    if (keepAlives.needsCheck() || taskPending) {
+      scheduleKeepAliveCheck();
+    }
+  }
+
+  private void sendKeepAlive() {
+    if (socket.isWritable()) {
+      socket.writeAndFlush(Unpooled.wrappedBuffer(new byte[FrameDecoder.HEADER_BYTES]));
+      keepAlives.onBytesWritten();
+      acknowledgements.onDataWritten();
+    }
+  }
+
   private void rejectPeer(String reason) {
     counters.rejectedConnections().accept(1);
     LOG.atDebug()
@@ -340,6 +381,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               });
     } while (!outbound.isEmpty() && socket.isWritable());
     counters.flushes().accept(1);
+    keepAlives.onBytesWritten();
     socket.flush();
   }
 
@@ -348,12 +390,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       int byteCount = ((ByteBuf) bytes).readableBytes();
-      counters.receivedBytes().accept(byteCount);
+      long keepAliveCount = decoder.getKeepAliveCount();
+      keepAlives.onBytesRead();
       addOverhead(Math.max(byteCount, MIN_READ_BYTES));
       long startUs = loop.getCpuTimeUs();
       context.fireChannelRead(bytes);
       decryptionCostUs += loop.getCpuTimeUs() - startUs;
       submitNextTask();
+      if (taskPending || decoder.getKeepAliveCount() == keepAliveCount) {
+        counters.receivedBytes().accept(byteCount);
+      } else {
+        // A keep-alive is no overhead, and no progress of a download.
+        addOverhead(-MIN_READ_BYTES);
+      }
       if (taskPending && (backlogged || readAheadBytes > MAX_READ_AHEAD_BYTES)) {
         socket.config().setAutoRead(false);
       }

@@ -8,9 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +17,7 @@ final class Dialer {
 
   private final IoLoop loop;
   private final ClusterIdentity cluster;
+  private final NameResolver resolver;
   private final SslContext tlsContext;
   private final @Nullable InetAddress localAddress;
 
@@ -41,10 +40,12 @@ final class Dialer {
   Dialer(
       IoLoop loop,
       ClusterIdentity cluster,
+      NameResolver resolver,
       @Nullable HostCertificate certificate,
       @Nullable InetAddress localAddress) {
     this.loop = loop;
     this.cluster = cluster;
+    this.resolver = resolver;
     this.tlsContext = TlsContexts.createDialingContext(certificate);
     this.localAddress =
         localAddress != null && localAddress.isLoopbackAddress() ? localAddress : null;
@@ -52,24 +53,11 @@ final class Dialer {
 
   Dial dialHost(Host endpoint, ConnectionKind kind, Callback callback) {
     DialingHandshake handshake = new DialingHandshake(endpoint, kind, callback);
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.getAddress());
-    if (literal != null) {
-      connectHost(List.of(literal), handshake);
-    } else {
-      Thread.startVirtualThread(() -> resolveAndConnect(handshake));
-    }
+    resolver.resolveName(
+        endpoint.getAddress(),
+        addresses -> connectHost(addresses, handshake),
+        handshake::reportFailure);
     return () -> handshake.attempts != null && handshake.attempts.tryCancel();
-  }
-
-  /** Runs off the event loop, because name resolution blocks. */
-  private void resolveAndConnect(DialingHandshake handshake) {
-    try {
-      List<InetAddress> addresses =
-          List.of(InetAddress.getAllByName(handshake.endpoint.getAddress()));
-      loop.execute(() -> connectHost(addresses, handshake));
-    } catch (UnknownHostException e) {
-      loop.execute(() -> handshake.reportFailure(e.toString()));
-    }
   }
 
   private void connectHost(List<InetAddress> addresses, DialingHandshake handshake) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into messages, with one copy of each. A frame is a 32-bit message length, an
- * 8-bit channel id and the message. The header is checked before any memory is allocated.
+ * 8-bit channel id and the message. The header is checked before any memory is allocated. A header
+ * of zeros is a keep-alive.
  */
 final class FrameDecoder {
   static final int HEADER_BYTES = 5;
@@ -18,6 +19,7 @@ final class FrameDecoder {
   /** Messages up to this size need no reservation, so stalled connections cannot block them. */
   static final int UNRESERVED_BYTES = 32 << 10;
 
+  private static final int KEEP_ALIVE_BURST = 16;
   private static final Channel[] CHANNELS = Channel.values();
 
   enum Progress {
@@ -28,6 +30,8 @@ final class FrameDecoder {
 
   private final ConnectionLimits limits;
   private final BiConsumer<Channel, ByteString> receiver;
+  private final long creationTimeMs = IoLoop.getMonotonicTimeMs();
+  private long keepAliveCount;
   private long header;
   private int headerByteCount;
   private byte @Nullable [] message;
@@ -42,13 +46,30 @@ final class FrameDecoder {
 
   /** Consumes the rest of the current header. Returns its channel, or null if it is incomplete. */
   @Nullable Channel decodeHeader(ByteBuf input) throws InvalidMessageException {
-    for (; headerByteCount < HEADER_BYTES; headerByteCount++) {
+    while (headerByteCount < HEADER_BYTES) {
       if (!input.isReadable()) {
         return null;
       }
       header = header << Byte.SIZE | input.readUnsignedByte();
+      if (++headerByteCount == HEADER_BYTES && header == 0) {
+        skipKeepAlive();
+      }
     }
     return findChannel((int) (header & 0xff));
+  }
+
+  long getKeepAliveCount() {
+    return keepAliveCount;
+  }
+
+  /** The rate is limited, because the scheduler does not charge for keep-alives. */
+  private void skipKeepAlive() throws InvalidMessageException {
+    headerByteCount = 0;
+    long ageSeconds = (IoLoop.getMonotonicTimeMs() - creationTimeMs) / 1_000;
+    if (++keepAliveCount > KEEP_ALIVE_BURST + ageSeconds) {
+      throw new InvalidMessageException(
+          "%d keep-alives arrived in %d s", keepAliveCount, ageSeconds);
+    }
   }
 
   /** Consumes {@code input} up to the end of at most one frame. */

@@ -24,6 +24,8 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,11 +69,13 @@ public final class HostTransport implements Network {
   private final TransportCounters counters;
   private final HostScheduler scheduler;
   private final InboundPriorities priorities;
+  private final NameResolver resolver;
   private final Link.Context linkContext;
   private final ClientConnections clients;
   private final Acceptor acceptor;
   private final Map<Key, Link> linksByHost = new HashMap<>();
   private final Map<Key, ConnectionLimits> limitsByDomain = new HashMap<>();
+  private final long descriptorLimit = DescriptorLimits.readProcessLimit();
   private Roster roster;
 
   /** Binds the listen address. No connection is accepted before {@link #startAccepting}. */
@@ -82,13 +86,18 @@ public final class HostTransport implements Network {
     this.options = options;
     this.receiver = receiver;
     roster = cluster.getGenesisRoster();
+    if (findDescriptorShortage().orElse(null) instanceof String shortage) {
+      throw new IOException(shortage);
+    }
     counters = TransportCounters.registerCounters(metrics);
     scheduler =
         new HostScheduler(loop.createSchedulerDriver(), metrics, roster.getActiveDomains().size());
     priorities = new InboundPriorities(scheduler, options, receiver, roster);
     HostCertificate certificate =
         HostCertificate.generateCertificate(options.host(), options.signer());
-    Dialer dialer = new Dialer(loop, cluster, certificate, options.listenAddress().getAddress());
+    resolver = new NameResolver(loop, InetAddress::getAllByName);
+    Dialer dialer =
+        new Dialer(loop, cluster, resolver, certificate, options.listenAddress().getAddress());
     linkContext = new Link.Context(loop, dialer, counters);
     clients =
         new ClientConnections(
@@ -107,6 +116,8 @@ public final class HostTransport implements Network {
   }
 
   public void startAccepting() {
+    prefetchAddresses();
+    applyDescriptorLimit();
     acceptor.startAccepting();
   }
 
@@ -161,6 +172,43 @@ public final class HostTransport implements Network {
       }
     }
     priorities.setRoster(roster);
+    prefetchAddresses();
+    applyDescriptorLimit();
+  }
+
+  private Optional<String> findDescriptorShortage() {
+    return DescriptorLimits.findManagerShortage(descriptorLimit, countActiveHosts());
+  }
+
+  private int countActiveHosts() {
+    return (int) IntStream.range(0, roster.getHostCount()).filter(roster::isActiveHost).count();
+  }
+
+  private void applyDescriptorLimit() {
+    findDescriptorShortage().ifPresent(LOG::error);
+    DescriptorLimits.InboundLimits limits =
+        DescriptorLimits.computeInboundLimits(
+            descriptorLimit, countActiveHosts(), options.maxClientConnections());
+    acceptor.setMaxPendingHandshakes(limits.maxPendingHandshakes());
+    clients.setMaxConnectionCount(limits.maxClientConnections());
+    if (limits.maxClientConnections() < options.maxClientConnections()) {
+      LOG.atWarn()
+          .addKeyValue("open_files", descriptorLimit)
+          .addKeyValue("max_client_connections", limits.maxClientConnections())
+          .addKeyValue("action", "for more, raise 'ulimit -n' or LimitNOFILE")
+          .log("the limit of open files reduces client connections");
+    }
+  }
+
+  private void prefetchAddresses() {
+    for (int index = 0; index < roster.getHostCount(); index++) {
+      int host = index;
+      if (roster.isActiveHost(host)) {
+        resolver.prefetchName(
+            roster.getHost(host).getAddress(),
+            addresses -> priorities.recordListedAddress(host, addresses.getFirst()));
+      }
+    }
   }
 
   private long getQueuedBytes() {
@@ -220,8 +268,13 @@ public final class HostTransport implements Network {
     }
 
     @Override
-    public void submitHandshakeTask(long addressGroupId, Runnable task) {
-      priorities.submitHandshakeTask(addressGroupId, task);
+    public long assignAddressGroup(InetAddress address) {
+      return priorities.assignAddressGroup(address);
+    }
+
+    @Override
+    public void submitHandshakeTask(InetAddress address, Runnable task) {
+      priorities.submitHandshakeTask(address, task);
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.TrafficClass;
-import io.netty.util.NetUtil;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,8 +16,10 @@ final class InboundPriorities {
   private final HostTransport.Options options;
   private final HostTransport.Receiver receiver;
 
-  /** The address group of each host's latest authenticated connection, or of its roster entry. */
-  private final Map<Integer, Long> addressesByHost = new HashMap<>();
+  private final AddressGroups addressGroups = new AddressGroups();
+
+  /** The address of each host's latest authenticated connection, or of its roster entry. */
+  private final Map<Integer, InetAddress> addressesByHost = new HashMap<>();
 
   private Roster roster;
 
@@ -36,16 +38,25 @@ final class InboundPriorities {
   void setRoster(Roster newRoster) {
     roster = newRoster;
     scheduler.setDomainCount(roster.getActiveDomains().size());
-    for (int host = 0; host < roster.getHostCount(); host++) {
-      String address = roster.getHost(host).getAddress();
-      if (NetUtil.createInetAddressFromIpAddressString(address) instanceof InetAddress literal) {
-        addressesByHost.putIfAbsent(host, AddressGroups.getGroupId(literal));
-      }
-    }
+  }
+
+  void recordListedAddress(int host, InetAddress address) {
+    addressesByHost.putIfAbsent(host, address);
   }
 
   void recordAddress(int host, InetAddress address) {
-    addressesByHost.put(host, AddressGroups.getGroupId(address));
+    addressesByHost.put(host, address);
+  }
+
+  long assignAddressGroup(InetAddress address) {
+    if (address instanceof Inet6Address) {
+      for (Map.Entry<Integer, InetAddress> entry : addressesByHost.entrySet()) {
+        if (entry.getValue().equals(address) && roster.isActiveHost(entry.getKey())) {
+          return AddressGroups.getHostGroupId(entry.getKey());
+        }
+      }
+    }
+    return addressGroups.assignGroup(address);
   }
 
   InboundScheduler createPeerScheduler(int host) {
@@ -69,13 +80,13 @@ final class InboundPriorities {
    * Before TLS, only the source address identifies a peer. It selects a priority and grants no
    * access. If several hosts share the address, the one with the highest priority applies.
    */
-  void submitHandshakeTask(long addressGroupId, Runnable task) {
+  void submitHandshakeTask(InetAddress address, Runnable task) {
     TrafficClass bestClass = TrafficClass.HANDSHAKES;
     // The sign bit separates addresses from domain indexes.
-    long source = addressGroupId | Long.MIN_VALUE;
-    for (Map.Entry<Integer, Long> entry : addressesByHost.entrySet()) {
+    long source = assignAddressGroup(address) | Long.MIN_VALUE;
+    for (Map.Entry<Integer, InetAddress> entry : addressesByHost.entrySet()) {
       int host = entry.getKey();
-      if (entry.getValue() == addressGroupId && roster.isActiveHost(host)) {
+      if (entry.getValue().equals(address) && roster.isActiveHost(host)) {
         TrafficClass hostClass = classifyHandshake(host);
         if (hostClass.compareTo(bestClass) <= 0) {
           bestClass = hostClass;

@@ -47,6 +47,7 @@ public final class IoLoop implements AutoCloseable {
   private final SingleThreadEventLoop executor;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean deferredRunScheduled;
+  private long keepAliveIntervalMs = KeepAliveMonitor.CHECK_INTERVAL_MS;
 
   public IoLoop(String threadName) {
     group =
@@ -84,6 +85,15 @@ public final class IoLoop implements AutoCloseable {
     if (!isCurrentThread()) {
       termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
+  }
+
+  long getKeepAliveIntervalMs() {
+    return keepAliveIntervalMs;
+  }
+
+  /** For tests. Both ends of a connection need the same interval. */
+  void setKeepAliveIntervalMs(long intervalMs) {
+    keepAliveIntervalMs = intervalMs;
   }
 
   static long getMonotonicTimeMs() {

@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 class ReconnectionTest {
   private static final ByteString MESSAGE = createMessage(100);
   private static final int BACKLOG = 1;
+  private static final long SHORT_INTERVAL_MS = 150;
 
   private final TestNetwork network = new TestNetwork(4, 2);
   private ServerSocket proxy;
@@ -56,8 +58,8 @@ class ReconnectionTest {
     Host endpoint = network.getEndpoint(2);
     Socket peerSide = network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort()));
     peerSide.setSoLinger(true, 0);
-    forwardBytes(dialerSide, peerSide);
-    forwardBytes(peerSide, dialerSide);
+    forwardBytes(dialerSide, peerSide, new AtomicBoolean());
+    forwardBytes(peerSide, dialerSide, new AtomicBoolean());
     takeNext(peer.inbox);
     dialerSide.close();
     Thread.sleep(UnconfirmedMessages.MIN_IDLE_MS + 100);
@@ -71,6 +73,47 @@ class ReconnectionTest {
 
     assertThat(takeNext(dialer.inbox)).isEqualTo(new Received(2, Channel.REPLICA, MESSAGE));
     assertThat(takeNext(dialer.inbox)).isEqualTo(new Received(2, Channel.PROBE, MESSAGE));
+  }
+
+  @Test
+  void aConnectionThatARelayStopsForwardingIsReplaced() throws Exception {
+    dialer.runOnLoop(() -> dialer.loop.setKeepAliveIntervalMs(SHORT_INTERVAL_MS));
+    dialer.send(2, Channel.REPLICA, MESSAGE);
+    AtomicBoolean isStalled = acceptAndRelay();
+    takeNext(peer.inbox);
+    isStalled.set(true);
+    dialer.send(2, Channel.REPLICA, MESSAGE);
+    TestNetwork.waitUntil(() -> dialer.getMetric("connected_links") == 0);
+
+    dialer.send(2, Channel.PROBE, MESSAGE);
+    acceptAndRelay();
+    assertThat(takeNext(peer.inbox)).isEqualTo(new Received(0, Channel.PROBE, MESSAGE));
+  }
+
+  @Test
+  void aPeerThatSendsNoMessageKeepsTheConnectionWithKeepAlives() throws Exception {
+    dialer.runOnLoop(() -> dialer.loop.setKeepAliveIntervalMs(2 * SHORT_INTERVAL_MS));
+    peer.runOnLoop(() -> peer.loop.setKeepAliveIntervalMs(2 * SHORT_INTERVAL_MS));
+    dialer.send(2, Channel.REPLICA, MESSAGE);
+    acceptAndRelay();
+    for (int index = 0; index < KeepAliveMonitor.MAX_SILENT_CHECKS + 2; index++) {
+      takeNext(peer.inbox);
+      Thread.sleep(2 * SHORT_INTERVAL_MS);
+      dialer.send(2, Channel.REPLICA, MESSAGE);
+    }
+    assertThat(dialer.getMetric("closed_connections")).isZero();
+    assertThat(dialer.inbox).isEmpty();
+  }
+
+  /** Returns a flag that makes the relay discard the bytes of this connection. */
+  private AtomicBoolean acceptAndRelay() throws IOException {
+    AtomicBoolean isStalled = new AtomicBoolean();
+    Socket dialerSide = network.addResource(proxy.accept());
+    Host endpoint = network.getEndpoint(2);
+    Socket peerSide = network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort()));
+    forwardBytes(dialerSide, peerSide, isStalled);
+    forwardBytes(peerSide, dialerSide, isStalled);
+    return isStalled;
   }
 
   /** Linux drops connection attempts while BACKLOG + 1 connections wait to be accepted. */
@@ -92,11 +135,14 @@ class ReconnectionTest {
   }
 
   /** Closes {@code source} once a write to {@code target} fails. */
-  private static void forwardBytes(Socket source, Socket target) {
+  private static void forwardBytes(Socket source, Socket target, AtomicBoolean isStalled) {
     Thread.startVirtualThread(
         () -> {
           try (source) {
-            source.getInputStream().transferTo(target.getOutputStream());
+            byte[] buffer = new byte[8_192];
+            for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+              target.getOutputStream().write(buffer, 0, isStalled.get() ? 0 : count);
+            }
           } catch (IOException _) {
             // The test closes the sockets.
           }
