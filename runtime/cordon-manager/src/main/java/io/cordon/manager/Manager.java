@@ -78,6 +78,7 @@ public final class Manager implements AutoCloseable {
    */
   public static void runManager(HostDirectory directory, HandlerFactory factory)
       throws IOException {
+    StandardError.installBuffer();
     LogConfigurator.enableManagerLogging();
     BackgroundPriority.lowerPriority();
     try (Manager manager = new Manager(directory)) {

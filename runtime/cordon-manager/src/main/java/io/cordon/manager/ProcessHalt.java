@@ -1,8 +1,6 @@
 package io.cordon.manager;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 
 /** Ends the process without allocating, so that it works when the heap is exhausted. */
@@ -11,13 +9,16 @@ final class ProcessHalt {
       "{\"level\":\"ERROR\",\"logger\":\"Manager\",\"message\":\"manager halted: out of memory\",\"action\":\"raise -Xmx in CORDON_JAVA_OPTIONS, or add memory\"}\n"
           .getBytes(StandardCharsets.UTF_8);
 
-  private final FileOutputStream standardError = new FileOutputStream(FileDescriptor.err);
+  private final PrintStream standardError = System.err;
   private final Runtime runtime = Runtime.getRuntime();
 
   ProcessHalt() {
     try {
       // Runtime.halt would initialize this class, which allocates.
       Class.forName("java.lang.Shutdown");
+      Class.forName(StandardError.class.getName());
+      // The first call resolves classes, which allocates too.
+      standardError.write(OUT_OF_MEMORY_LINE, 0, 0);
     } catch (ClassNotFoundException e) {
       throw new IllegalStateException(e);
     }
@@ -25,14 +26,14 @@ final class ProcessHalt {
 
   /** Names the reason although logging may fail. */
   void reportOutOfMemory() {
-    try {
-      standardError.write(OUT_OF_MEMORY_LINE);
-    } catch (IOException _) {
-      // The exit status remains.
-    }
+    standardError.write(OUT_OF_MEMORY_LINE, 0, OUT_OF_MEMORY_LINE.length);
   }
 
   void haltProcess(int exitStatus) {
-    runtime.halt(exitStatus);
+    try {
+      StandardError.drainBuffer();
+    } finally {
+      runtime.halt(exitStatus);
+    }
   }
 }

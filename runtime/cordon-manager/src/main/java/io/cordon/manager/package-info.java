@@ -14,7 +14,8 @@
  *       StateFile}, {@code InitialStateFiles}
  *   <li>Monitoring: {@code MonitoringServer}, {@code LoopQuery}, {@code MetricRegistry}, {@code
  *       PrometheusExporter}, {@code StatusPage}, {@code HtmlWriter}
- *   <li>Logs: {@code LogConfigurator}, {@code JsonLogLayout}
+ *   <li>Logs: {@code LogConfigurator}, {@code JsonLogLayout}, {@code StandardError}, {@code
+ *       DroppingOutputStream}
  * </ul>
  */
 package io.cordon.manager;

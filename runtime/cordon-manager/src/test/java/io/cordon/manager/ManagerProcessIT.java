@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -133,6 +136,40 @@ class ManagerProcessIT {
 
     assertThat(waitForExit(second)).isZero();
     assertThat(getLogFile()).content().contains("waiting for NTP").doesNotContain("started");
+  }
+
+  @Test
+  void aFullLogPipeDelaysNeitherTheStartNorTheExit() throws Exception {
+    // Nothing reads this pipe, and dd fills it.
+    String script =
+        "mkfifo $0 && exec 2<>$0; dd if=/dev/zero of=$0 bs=512 oflag=nonblock 2>&-; exec \"$@\"";
+    Process process = startProcess(CommandHandler.class, "sh", "-c", script, root + "/pipe");
+    hosts.waitForPage(0, "/readyz", "no command yet");
+    assertThat(hosts.sendCommand(0, "put kept")).isEqualTo("synced");
+    assertThat(hosts.sendCommand(0, "throw timer")).isEqualTo("disconnected");
+    assertThat(waitForExit(process)).isEqualTo(1);
+  }
+
+  @Test
+  void idleConnectionsCannotTakeAllOf1024Descriptors() throws Exception {
+    Process process =
+        startProcess(CommandHandler.class, "sh", "-c", "ulimit -n 1024 && exec \"$@\"", "sh");
+    hosts.waitForPage(0, "/readyz", "no command yet");
+    ManagerConfig config = HostDirectory.readDirectory(hosts.getDirectory(0)).getConfig();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 1_200) {
+        InetAddress source = InetAddress.ofLiteral("127.202.0." + (1 + sockets.size() % 4));
+        sockets.add(new Socket(config.listenAddress(), config.port(), source, 0));
+      }
+      assertThat(hosts.sendCommand(0, "put kept")).isEqualTo("synced");
+      assertThat(new File("/proc/" + process.pid() + "/fd").list()).hasSizeLessThan(768);
+      assertThat(getLogFile()).content().doesNotContain("Too many open files");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   /** Exits once the catalog of a host directory has a jar. */

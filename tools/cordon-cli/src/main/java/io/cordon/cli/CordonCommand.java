@@ -2,6 +2,7 @@ package io.cordon.cli;
 
 import io.cordon.gateway.Json;
 import io.cordon.manager.BackgroundPriority;
+import io.cordon.manager.StandardError;
 import io.cordon.protocol.crypto.NativeProvider;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.files.StandardOutput;
@@ -36,6 +37,9 @@ public final class CordonCommand {
       List.of(
           "request", "status", "top", "wait", "drain", "change", "clients", "epochs", "audit",
           "backup");
+
+  private static final List<String> LONG_RUNNING_COMMANDS =
+      List.of("manager", "gateway", "changefeed", "index", "archive");
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
@@ -82,6 +86,9 @@ public final class CordonCommand {
     // Generated names and printed numbers must not depend on the user's locale.
     Locale.setDefault(Locale.ROOT);
     String name = arguments.length > 0 ? arguments[0] : "";
+    if (LONG_RUNNING_COMMANDS.contains(name)) {
+      StandardError.installBuffer();
+    }
     boolean isManager = name.equals("manager");
     if (isManager) {
       BackgroundPriority.lowerPriority();

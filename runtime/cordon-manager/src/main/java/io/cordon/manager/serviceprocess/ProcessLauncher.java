@@ -1,6 +1,7 @@
 package io.cordon.manager.serviceprocess;
 
 import io.cordon.manager.ChildJvms;
+import io.cordon.manager.StandardError;
 import io.cordon.manager.containment.LegacyFrames;
 import io.cordon.manager.jdkhooks.JdkHooks;
 import java.io.IOException;
@@ -179,6 +180,13 @@ final class ProcessLauncher {
         new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
     List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
         .forEach(builder.environment()::remove);
-    return builder.start();
+    if (!StandardError.isBuffered()) {
+      return builder.start();
+    }
+    // A jar that prints must not wait for the reader of the manager's output.
+    Process process =
+        builder.redirectOutput(ProcessBuilder.Redirect.PIPE).redirectErrorStream(true).start();
+    StandardError.startCopying(process.getInputStream());
+    return process;
   }
 }
