@@ -129,7 +129,7 @@ class LearnerTest {
   }
 
   @Test
-  void aSilentMemberDelaysNoNewLearnerAndTransfersStayUrgentUntilSixteenCopiesReport()
+  void aSilentMemberDelaysNoNewLearnerAndTransfersStayUrgentUntilTwentyCopiesAreComplete()
       throws InvalidMessageException {
     List<Integer> ranking = driver.getRanking(0);
     driver.stallingDomains.addAll(domains.subList(6, 13));
@@ -141,7 +141,11 @@ class LearnerTest {
     assertThat(getGroup().getCandidatesList()).hasSize(19);
     assertThat(getGroup().getUrgent()).isTrue();
 
-    driver.joinFilter = learner -> ranking.indexOf(learner.getDomain()) < COPY_COUNT + 3;
+    driver.joinFilter = learner -> ranking.indexOf(learner.getDomain()) < COPY_COUNT + 5;
+    driver.runFor(500);
+    assertThat(getGroup().getUrgent()).isTrue();
+
+    driver.joinFilter = _ -> true;
     driver.runFor(500);
     assertThat(getGroup().getUrgent()).isFalse();
   }

@@ -2,7 +2,6 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Complaint;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +15,6 @@ class ProofComplaintTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "More than n - q members can complain falsely, and no other domain can check that",
-      messagePattern = "learner count")
   void twoHostileMembersAddNoLearner() {
     assertNoFurtherLearner(2);
   }

@@ -118,7 +118,7 @@ final class RepairModel {
   }
 
   Stream<Group> streamGroups() {
-    return IntStream.range(0, driver.cluster.getIdentity().getObjectCount())
+    return IntStream.range(0, driver.clusterState.getShardCount())
         .mapToObj(driver.clusterState::getGroup);
   }
 

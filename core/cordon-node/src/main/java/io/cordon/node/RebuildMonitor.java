@@ -1,5 +1,6 @@
 package io.cordon.node;
 
+import io.cordon.cluster.state.CopyWeights;
 import io.cordon.cluster.state.MissingCopies;
 import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Copies;
@@ -183,7 +184,12 @@ final class RebuildMonitor {
     Roster roster = clusterState.getRoster();
     return clusterState.getGroup(shard).getCandidatesCount() > 0
         || !roster.isKnownHost(context.host())
-        || clusterState.getPlacedShards(context.host()).cardinality()
-            < roster.getHost(context.host()).getCapacity();
+        || clusterState.getPlacedShards(context.host()).stream().map(this::getWeight).sum()
+                + getWeight(shard)
+            <= roster.getHost(context.host()).getCapacity();
+  }
+
+  private int getWeight(int shard) {
+    return CopyWeights.getWeight(clusterState.getGroup(shard).getView().getObjectRangesList());
   }
 }

@@ -117,6 +117,11 @@ public enum ProtocolFeature {
   /** The certified state lists successors, and the sizes to which groups grow. */
   CERTIFIED_TARGETS(5),
 
+  /**
+   * Copies that a shard can spare wait for their domain, and learners' timeouts follow progress.
+   */
+  REPAIR_BY_NEED(6),
+
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

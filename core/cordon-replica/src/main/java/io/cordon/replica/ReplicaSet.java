@@ -218,7 +218,12 @@ final class ReplicaSet {
       memoryReport =
           MemoryReport.newBuilder()
               .setHost(context.localHost)
-              .setCopyLimit((int) listCopies().stream().filter(RetirementPolicy::isActive).count())
+              .setCopyLimit(
+                  listCopies().stream()
+                      .filter(RetirementPolicy::isActive)
+                      .mapToInt(
+                          copy -> Views.getObjects(copy.role.getGroup().getView()).getObjectCount())
+                      .sum())
               .build();
       context.outbox.getPayload().addMemoryReports(memoryReport);
       if (RetirementPolicy.isDeletable(excess)) {

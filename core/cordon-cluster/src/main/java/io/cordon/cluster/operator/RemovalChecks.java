@@ -1,6 +1,7 @@
 package io.cordon.cluster.operator;
 
 import io.cordon.cluster.operator.ChangeContext.ShardStatus;
+import io.cordon.cluster.state.CopyWeights;
 import io.cordon.cluster.state.RequiredHolders;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
@@ -78,8 +79,12 @@ record RemovalChecks(ChangeContext context, Roster roster) {
    */
   private void validateCopyCapacity(OperatorChange change) throws InvalidMessageException {
     int shardCount = context.shards().size();
-    if (RequiredHolders.countRequiredHolders(context.roster(), shardCount) > 0
-        && RequiredHolders.countRequiredHolders(roster, shardCount) == 0
+    int objectCount =
+        context.shards().stream()
+            .mapToInt(shard -> CopyWeights.getWeight(shard.view().getObjectRangesList()))
+            .sum();
+    if (RequiredHolders.countRequiredHolders(context.roster(), objectCount) > 0
+        && RequiredHolders.countRequiredHolders(roster, objectCount) == 0
         && !IntStream.range(0, shardCount)
             .allMatch(context.findAllowedLossShards(change)::contains)) {
       throw new InvalidMessageException(

@@ -26,7 +26,9 @@ final class Balancer {
   /** A split bundle costs its proposer a further frame, and the log a further vote, each round. */
   private static final int SPLIT_MARGIN_EIGHTHS = 2;
 
-  private static final int MAX_SHARDS_PER_MOVE = 8;
+  /** For shards of single objects. A larger shard can exceed it alone. */
+  private static final int MAX_OBJECTS_PER_MOVE = 8;
+
   private static final int DOMAINS_PER_MOVE = 4;
 
   private final ClusterState state;
@@ -145,7 +147,7 @@ final class Balancer {
   private boolean acceptsMoves(int host) {
     HostRecord.Builder record = state.hosts.get(host);
     return hostSelector.isAvailable(host)
-        && hostSelector.hasSpareCapacity(host)
+        && state.hostLoads[host] < hostSelector.getSpareLimit(host)
         && (!hasLocalRecoveries()
             || (hostSelector.isIdle(host) && hostSelector.hasBackgroundSlot()))
         && host != state.roster.getStandbys(state.roster.getDomainOf(host)).getFirst()
@@ -155,7 +157,10 @@ final class Balancer {
         && precedesHistory(Math.max(record.getLastReleaseMs(), record.getNextDrainChangeMs()));
   }
 
-  /** Whatever the load, no move gives a host more than four thirds of its share of the copies. */
+  /**
+   * Returns the objects that may move to {@code target}. Whatever the load, no move gives a host
+   * more than four thirds of its share.
+   */
   private int countFreeCapacity(int target) {
     int copyCount = 0;
     int hostCount = 0;
@@ -165,7 +170,10 @@ final class Balancer {
     }
     int maxCount =
         Math.min(Math.ceilDiv(4 * copyCount, 3 * hostCount), hostSelector.getSpareLimit(target));
-    return Math.min(MAX_SHARDS_PER_MOVE, maxCount - state.hostLoads[target]);
+    int freeCount = maxCount - state.hostLoads[target];
+    return state.cluster.hasObjectDirectories()
+        ? freeCount
+        : Math.min(MAX_OBJECTS_PER_MOVE, freeCount);
   }
 
   /** A bundle moves in one domain at a time, so its shards have one successor each. */
@@ -196,7 +204,7 @@ final class Balancer {
     Comparator<LoadHistory> order =
         Comparator.comparingLong(moved -> Math.abs(moved.getTotalKib() - idealKib));
     return bundles.stream()
-        .filter(bundle -> bundle.getGroups().size() <= maxCount)
+        .filter(bundle -> bundle.getObjectCount() <= maxCount)
         .filter(bundle -> source.exceedsSum(target, bundle, BUNDLE_MARGIN_EIGHTHS))
         .min(order)
         .or(

@@ -4,6 +4,7 @@ import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.CopyWeights;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.cluster.state.Placement;
@@ -15,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,7 +40,7 @@ public final class HostSelector {
 
   private static final int IDLE_HOST_ATTEMPTS = 3;
 
-  /** A host downloads in turn, so a large bundle is split among several. */
+  /** A host downloads in turn, so a large bundle of single objects is split among several. */
   private static final int MAX_BUNDLED_EXCESS_LOAD = 4;
 
   private final ClusterState state;
@@ -107,11 +107,23 @@ public final class HostSelector {
     }
   }
 
-  /** A stalled transfer releases its slot, or a few would block all others. */
+  /**
+   * A stalled transfer releases its slot, or a few would block all others. A learner's progress
+   * reports can be false, so they extend it only to transferSlotMs.
+   */
   boolean isTransferring(CandidateRecord.Builder candidate, boolean urgent) {
     int attemptCount = urgent ? URGENT_TRANSFER_ATTEMPTS : BACKGROUND_TRANSFER_ATTEMPTS;
+    long ageMs = state.getActiveMs() - candidate.getPlacedMs();
     return !candidate.getLoaded()
-        && state.getActiveMs() < candidate.getPlacedMs() + attemptCount * state.timeouts.attemptMs;
+        && (ageMs < attemptCount * state.timeouts.attemptMs
+            || (ageMs < state.timeouts.transferSlotMs && isAdvancingLearner(candidate)));
+  }
+
+  boolean isAdvancingLearner(CandidateRecord.Builder candidate) {
+    return state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        && candidate.getState() == CandidateRecord.State.SPARE
+        && !candidate.getLoaded()
+        && state.getActiveMs() < candidate.getLastReportMs() + state.timeouts.progressMs;
   }
 
   void recordCandidate(CandidateRecord.Builder candidate, boolean urgent) {
@@ -123,7 +135,8 @@ public final class HostSelector {
       // A host downloads in turn, so further transfers add no load.
       boolean queued = transferCounts[host] > 1 && state.isEnabled(ProtocolFeature.LEARNERS);
       backgroundCount += urgent || queued ? 0 : 1;
-    } else if (urgent && !candidate.getLoaded() && Demand.isAdvancing(state, candidate)) {
+    } else if (isAdvancingLearner(candidate)
+        || (urgent && !candidate.getLoaded() && Demand.isAdvancing(state, candidate))) {
       // A false report occupies only its own host, and none of the budget.
       transferCounts[host]++;
     }
@@ -143,41 +156,53 @@ public final class HostSelector {
     return !record.hasPurgatory() && !record.getDown() && !record.getDraining();
   }
 
-  /** Returns whether a further candidate needs the eviction of a spare or an expired candidate. */
-  boolean isFull(int host, boolean lastResort) {
-    return state.hostLoads[host] >= getCopyLimit(host, lastResort);
+  /** Returns whether a copy of {@code group} needs the eviction of a spare or expired candidate. */
+  boolean isFull(GroupState group, int host, boolean lastResort) {
+    return countMissingCapacity(group, host, lastResort) > 0;
   }
 
-  /** Returns whether the host can take a member, if need be by evictions. */
-  boolean hasMemberCapacity(int host, boolean lastResort) {
-    int excessCount = state.hostLoads[host] - getCopyLimit(host, lastResort);
+  /** Returns whether the host can take a member of {@code group}, if need be by evictions. */
+  boolean hasMemberCapacity(GroupState group, int host, boolean lastResort) {
+    int missingCount = countMissingCapacity(group, host, lastResort);
     return state.isEnabled(ProtocolFeature.LEARNERS)
-        ? excessCount < 0 || streamEvictableOwners(host).skip(excessCount).findAny().isPresent()
-        : excessCount < evictableCounts[host];
+        ? missingCount <= 0 || missingCount <= countObjects(streamEvictableOwners(host))
+        : missingCount <= evictableCounts[host];
   }
 
-  /** Returns whether the host can take a spare, and then still a member. */
-  boolean hasSpareCapacity(int host) {
-    return state.hostLoads[host] < getSpareLimit(host);
+  boolean hasSpareCapacity(GroupState group, int host) {
+    return state.hostLoads[host] + group.getObjectCount() <= getSpareLimit(host);
   }
 
-  /** Returns the number of copies up to which the host takes spares. */
+  /** Returns the load up to which the host takes spares. */
   int getSpareLimit(int host) {
-    return isDedicatedStandby(host) ? 0 : getCopyLimit(host, /* lastResort= */ false) - 1;
+    return isDedicatedStandby(host)
+        ? 0
+        : getCopyLimit(host, /* lastResort= */ false)
+            - CopyWeights.getMemberReserve(state.groups.getFirst().chain.getObjectRanges());
+  }
+
+  private int countMissingCapacity(GroupState group, int host, boolean lastResort) {
+    return state.hostLoads[host] + group.getObjectCount() - getCopyLimit(host, lastResort);
+  }
+
+  private static int countObjects(Stream<GroupState> groups) {
+    return groups.mapToInt(GroupState::getObjectCount).sum();
   }
 
   /** Returns whether the host can take a learner that settling needs, if need be by an eviction. */
-  boolean hasRequiredCopyCapacity(int host) {
-    int freeCount = getCopyLimit(host, /* lastResort= */ false) - state.hostLoads[host];
+  boolean hasRequiredCopyCapacity(GroupState group, int host) {
+    int missingCount = countMissingCapacity(group, host, /* lastResort= */ false);
     return !isDedicatedStandby(host)
-        && (freeCount > 0 || (freeCount == 0 && findSurplusOwner(host).isPresent()));
+        && (missingCount <= 0
+            || (missingCount <= group.getObjectCount()
+                && missingCount <= countObjects(streamSurplusOwners(host))));
   }
 
-  /** Returns a group that has an evictable learner on {@code host}, and can settle without it. */
-  Optional<GroupState> findSurplusOwner(int host) {
+  /** Returns the groups that have an evictable learner on {@code host}, and can settle without. */
+  Stream<GroupState> streamSurplusOwners(int host) {
     return streamEvictableOwners(host)
-        .filter(group -> Candidates.countCurrentCopies(group) > state.getRequiredHolderCount(group))
-        .findFirst();
+        .filter(
+            group -> Candidates.countCurrentCopies(group) > state.getRequiredHolderCount(group));
   }
 
   /** Returns the groups that have a spare or an expired candidate on {@code host}. */
@@ -195,7 +220,7 @@ public final class HostSelector {
    * Returns the hosts that can take a member of {@code group}, in order of preference. The
    * validator's host is eligible only alone.
    *
-   * @param lastResort whether to ignore memory reports, which count copies of any size
+   * @param lastResort whether to ignore memory reports, which count objects of any size
    */
   List<Integer> findEligibleHosts(GroupState group, int domain, boolean lastResort) {
     return findEligibleHosts(group, domain, lastResort, List.of());
@@ -208,7 +233,7 @@ public final class HostSelector {
     for (int host : state.roster.getActiveHosts(domain)) {
       if (isAvailable(host)
           && !excludedHosts.contains(host)
-          && hasMemberCapacity(host, lastResort)
+          && hasMemberCapacity(group, host, lastResort)
           && (member == null || member.host != host)) {
         hosts.add(host);
       }
@@ -234,7 +259,7 @@ public final class HostSelector {
    */
   List<Integer> findLearnerHosts(GroupState group, int domain, boolean required) {
     Predicate<Integer> hasCapacity =
-        required ? this::hasRequiredCopyCapacity : this::hasSpareCapacity;
+        host -> required ? hasRequiredCopyCapacity(group, host) : hasSpareCapacity(group, host);
     List<Integer> hosts = findEligibleHosts(group, domain, /* lastResort= */ false);
     if (hosts.stream().noneMatch(hasCapacity) && state.isEnabled(ProtocolFeature.LEARNERS)) {
       hosts = findEligibleHosts(group, domain, /* lastResort= */ false, hosts);
@@ -242,14 +267,25 @@ public final class HostSelector {
     return hosts.stream().filter(hasCapacity).toList();
   }
 
-  /** Returns the hosts on which the group's votes would join a bundle, or else all of them. */
+  /**
+   * Returns the hosts with a copy of a bundled shard, or else the copyset's host if it has the
+   * lowest load, or else all. A host that already has the shard's peers needs no new connection.
+   */
   private List<Integer> preferBundledHosts(GroupState group, List<Integer> hosts) {
     int minLoad = hosts.stream().mapToInt(host -> state.hostLoads[host]).min().orElse(0);
+    boolean mayBeSplit = !state.cluster.hasObjectDirectories();
     List<Integer> bundledHosts =
         hosts.stream()
-            .filter(host -> state.hostLoads[host] < minLoad + MAX_BUNDLED_EXCESS_LOAD)
+            .filter(
+                host -> !mayBeSplit || state.hostLoads[host] < minLoad + MAX_BUNDLED_EXCESS_LOAD)
             .filter(host -> state.hasBundledReplica(group, host))
             .toList();
+    if (bundledHosts.isEmpty() && state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)) {
+      bundledHosts =
+          hosts.stream()
+              .filter(host -> state.hostLoads[host] == minLoad && state.isCopysetHost(group, host))
+              .toList();
+    }
     return bundledHosts.isEmpty() ? hosts : bundledHosts;
   }
 
@@ -287,6 +323,11 @@ public final class HostSelector {
    */
   int selectCopyHost(GroupState group, List<Integer> hosts, boolean required) {
     int host = findFormerHost(group, hosts);
+    if (host == NO_HOST && !required && state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)) {
+      return selectUrgentHost(
+          preferBundledHosts(group, hosts).stream().filter(this::hasIdleSlot).toList(),
+          Integer.MAX_VALUE);
+    }
     if (host == NO_HOST) {
       host =
           selectUrgentHost(
@@ -297,11 +338,16 @@ public final class HostSelector {
 
   boolean hasCopySlot(List<Integer> hosts) {
     for (int host : hosts) {
-      if (transferCounts[host] < getUrgentSlotCount(hosts)) {
+      if (transferCounts[host] < getUrgentSlotCount(hosts)
+          || (hasIdleSlot(host) && state.isEnabled(ProtocolFeature.REPAIR_BY_NEED))) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasIdleSlot(int host) {
+    return transferCounts[host] <= countExtraSlots(state, state.hosts.get(host));
   }
 
   private static int getUrgentSlotCount(List<Integer> hosts) {
@@ -320,7 +366,7 @@ public final class HostSelector {
     int maxIndex = state.isEnabled(ProtocolFeature.LEARNERS) ? (loads.length - 1) / 2 : 0;
     return preferredHosts.stream()
         .filter(host -> state.hostLoads[host] <= loads[maxIndex])
-        .filter(host -> transferCounts[host] <= countExtraSlots(state, state.hosts.get(host)))
+        .filter(this::hasIdleSlot)
         .findFirst()
         .orElse(NO_HOST);
   }

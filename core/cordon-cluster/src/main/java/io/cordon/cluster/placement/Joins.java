@@ -43,6 +43,7 @@ public final class Joins {
     }
     if (isProgressReport(join) && state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
       Candidates.recordProgress(state, candidate);
+      Candidates.extendTransfer(state, candidate);
       return false;
     }
     if (candidate.getCopyId() == 0 && join.getCopyId() != 0) {

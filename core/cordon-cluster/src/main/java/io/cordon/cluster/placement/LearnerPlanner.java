@@ -15,15 +15,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a full group its learners, in the eligible domains that rank next after its members.
  * Learners follow the ranking, or they would accumulate in the domains that never fail.
  *
  * <p>A learner that does not report is never displaced, because others can starve it. It expires,
- * and the next domain gets a learner too.
+ * and the next domain gets a learner too. One that only lags keeps its position, so that an
+ * overload adds no copy.
  */
 final class LearnerPlanner {
+  /** A shard runs one background transfer at a time for this many sources. */
+  private static final int COPIES_PER_BACKGROUND_TRANSFER = 10;
+
   private final ClusterState state;
   private final HostSelector hostSelector;
   private final TransferQueue queue;
@@ -31,8 +36,10 @@ final class LearnerPlanner {
 
   // The eligible hosts by domain, computed once in each plan. The queue checks their capacity
   // again.
-  private final Map<Integer, List<Integer>> spareHosts = new HashMap<>();
-  private final Map<Integer, List<Integer>> requiredCopyHosts = new HashMap<>();
+  private final Map<HostQuery, List<Integer>> learnerHosts = new HashMap<>();
+  private @Nullable LostDomains lostDomains;
+
+  private record HostQuery(int domain, int objectCount, boolean required) {}
 
   /** {@code domainFilter} tells whether a domain can take a candidate of a group. */
   LearnerPlanner(
@@ -47,8 +54,8 @@ final class LearnerPlanner {
   }
 
   void startPlan() {
-    spareHosts.clear();
-    requiredCopyHosts.clear();
+    learnerHosts.clear();
+    lostDomains = state.isEnabled(ProtocolFeature.REPAIR_BY_NEED) ? new LostDomains(state) : null;
   }
 
   /** Learners that keep a checkpoint from settling expire after the suspicion timeout. */
@@ -87,14 +94,30 @@ final class LearnerPlanner {
             < state.getRequiredHolderCount(group);
   }
 
-  /** Returns whether transfers must run at full speed, because one slow copy would cause proofs. */
+  /** Returns whether the group's transfers precede those of shards with copies to spare. */
   boolean needsUrgentTransfers(GroupState group) {
+    if (state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)) {
+      return countMissingCopies(group) > 0
+          || (isRepairUrgent(group, Candidates.countCurrentCopies(group))
+              && group.candidates.stream()
+                  .anyMatch(
+                      learner ->
+                          hostSelector.isTransferring(learner, /* urgent= */ true)
+                              || hostSelector.isAdvancingLearner(learner)));
+    }
     return countMissingCopies(group) > 0
         || (state.getRequiredHolderCount(group) > 0
             && group.countHolders(group.checkpoints.getPreviousHeight())
                 <= state.getRequiredHolderCount(group)
             && group.candidates.stream()
                 .anyMatch(learner -> hostSelector.isTransferring(learner, /* urgent= */ true)));
+  }
+
+  /** A {@code copy_count} that waives the f + 2 copies makes only vacancies urgent. */
+  boolean isRepairUrgent(GroupState group, int copyCount) {
+    return state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        && state.getRequiredHolderCount(group) > 0
+        && copyCount < state.getUrgentCopyCount(group);
   }
 
   /** The copies that end proofs do not wait until a group with a vacancy is whole. */
@@ -104,7 +127,7 @@ final class LearnerPlanner {
           Penalties.rankDomains(state, group).stream()
               .filter(domain -> group.findMemberInDomain(domain) == null)
               .toList();
-      planLearners(group, demand, freeDomains, /* transferring= */ true);
+      planLearners(group, demand, freeDomains, /* moveCount= */ 0);
     }
   }
 
@@ -115,9 +138,10 @@ final class LearnerPlanner {
 
   /**
    * Requests the missing learners, and returns those of {@code lowerDomains} whose candidate stays.
+   *
+   * @param moveCount the candidates that this plan has requested in better-ranked domains
    */
-  BitSet planLearners(
-      GroupState group, Demand demand, List<Integer> lowerDomains, boolean transferring) {
+  BitSet planLearners(GroupState group, Demand demand, List<Integer> lowerDomains, int moveCount) {
     int configuredCount = state.getCopyCount(group) - group.placement.getTargetCount();
     int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
     int learnerCount =
@@ -136,11 +160,14 @@ final class LearnerPlanner {
       minRankCount = countRanksWithoutProofs(group);
       group.placement.setNextTrimMs(state.getActiveMs() + state.timeouts.decayMs);
     }
+    int maxPlacedCount = learnerCount > configuredCount ? Integer.MAX_VALUE : getRepairLimit(group);
+    int maxLowerCount =
+        learnerCount - countHigherCandidates(group, usableDomains, lowerDomains, moveCount);
+    int slotCount = demand.vacancyCount() > 0 ? 0 : countBackgroundSlots(group) - moveCount;
     BitSet keptDomains = new BitSet();
     int requestCount = 0;
     int foundCount = 0;
     int loadedCount = 0;
-    boolean lacksCopies = countMissingCopies(group) > 0;
     for (int domain : lowerDomains) {
       if (foundCount + requestCount >= learnerCount && group.getRank(domain) >= minRankCount) {
         break;
@@ -152,25 +179,12 @@ final class LearnerPlanner {
         continue;
       }
       int placedCount = usableDomains.cardinality() + requestCount;
-      int copyMargin = group.members.size() + placedCount - state.getRequiredHolderCount(group);
-      boolean required = copyMargin < 0;
-      List<Integer> hosts = findLearnerHosts(group, domain, required);
-      if (hosts.isEmpty()) {
-        continue;
+      if (placedCount < maxPlacedCount
+          && (foundCount + requestCount < maxLowerCount || group.getRank(domain) < minRankCount)
+          && planLearner(
+              group, demand, domain, placedCount, earlyCount, requestCount < slotCount)) {
+        requestCount++;
       }
-      int uncoveredCount = earlyCount - placedCount;
-      if (required) {
-        requestLearner(Priority.REQUIRED_COPY, placedCount, group, hosts);
-      } else if (uncoveredCount > 0) {
-        requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
-      } else if (copyMargin == 0 || lacksCopies) {
-        Priority priority = copyMargin == 0 ? Priority.MISSING_COPY : Priority.ALTERNATIVE_COPY;
-        requestLearner(priority, placedCount, group, hosts);
-      } else if (!transferring && requestCount == 0) {
-        requestLearner(
-            TransferQueue.getBackgroundPriority(group), demand.quorumMargin(), group, hosts);
-      }
-      requestCount++;
     }
     // A worse-ranked learner stays until its successor has the state.
     int surplusCount =
@@ -182,6 +196,71 @@ final class LearnerPlanner {
     return keptDomains;
   }
 
+  /** Returns false if {@code domain} can take no learner. It otherwise keeps its rank. */
+  private boolean planLearner(
+      GroupState group,
+      Demand demand,
+      int domain,
+      int placedCount,
+      int earlyCount,
+      boolean hasSlot) {
+    int copyCount = group.members.size() + placedCount;
+    int copyMargin = copyCount - state.getRequiredHolderCount(group);
+    List<Integer> hosts = findLearnerHosts(group, domain, /* required= */ copyMargin < 0);
+    if (hosts.isEmpty()) {
+      return false;
+    }
+    int uncoveredCount = earlyCount - placedCount;
+    if (copyMargin < 0) {
+      requestLearner(Priority.REQUIRED_COPY, placedCount, group, hosts);
+    } else if (uncoveredCount > 0) {
+      requestLearner(Priority.EARLY_SPARE, demand.quorumMargin() - uncoveredCount, group, hosts);
+    } else if (copyMargin == 0) {
+      requestLearner(Priority.MISSING_COPY, placedCount, group, hosts);
+    } else if (countMissingCopies(group) > 0) {
+      requestLearner(Priority.ALTERNATIVE_COPY, placedCount, group, hosts);
+    } else if (isRepairUrgent(group, copyCount)) {
+      requestLearner(Priority.MISSING_COPY, placedCount, group, hosts);
+    } else if (hasSlot) {
+      requestLearner(
+          TransferQueue.getBackgroundPriority(group), demand.quorumMargin(), group, hosts);
+    }
+    return true;
+  }
+
+  /** Returns the number of learners from which the group waits for lost domains. */
+  private int getRepairLimit(GroupState group) {
+    int copyCount = state.getCopyCount(group);
+    int repairCount = lostDomains == null ? copyCount : lostDomains.getRepairCopyCount(group);
+    return repairCount < copyCount
+        ? repairCount - group.placement.getTargetCount()
+        : Integer.MAX_VALUE;
+  }
+
+  /** Each will make a member a learner, so no worse-ranked domain needs a copy in its place. */
+  private int countHigherCandidates(
+      GroupState group, BitSet usableDomains, List<Integer> lowerDomains, int moveCount) {
+    if (!state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        || group.members.size() + usableDomains.cardinality()
+            <= state.getRequiredHolderCount(group)) {
+      return 0;
+    }
+    BitSet higherDomains = (BitSet) usableDomains.clone();
+    lowerDomains.forEach(higherDomains::clear);
+    return higherDomains.cardinality() + moveCount;
+  }
+
+  private int countBackgroundSlots(GroupState group) {
+    int slotCount =
+        state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+            ? Math.ceilDiv(state.getCopyCount(group), COPIES_PER_BACKGROUND_TRANSFER)
+            : 1;
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      slotCount -= hostSelector.isTransferring(candidate, /* urgent= */ false) ? 1 : 0;
+    }
+    return slotCount;
+  }
+
   /** Of 2f + 2 domains, f + 2 finish their transfers. */
   private int countLearnersForOverdueFill(GroupState group) {
     return isFillOverdue(group)
@@ -191,7 +270,8 @@ final class LearnerPlanner {
 
   /** Returns whether members have complained for fillMs that too few learners sign. */
   private boolean needsProofs(GroupState group) {
-    return state.getActiveMs() < group.placement.getProofEndMs()
+    return !state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        && state.getActiveMs() < group.placement.getProofEndMs()
         && state.getActiveMs() >= group.placement.getProofStartMs() + state.timeouts.fillMs;
   }
 
@@ -248,10 +328,21 @@ final class LearnerPlanner {
       int domain = candidate.getMember().getDomain();
       domains.set(
           domain,
-          candidate.getState() != State.EXPIRED
+          (candidate.getState() != State.EXPIRED || isOnlyLagging(group, candidate))
               && !(responsiveOnly && Demand.isUnresponsive(state, domain)));
     }
     return domains;
+  }
+
+  /**
+   * Returns whether the expired {@code learner} still reports, and further copies would not help
+   * checkpoints to settle. Of 2f + 2 copies, f + 2 are correct and catch up.
+   */
+  private boolean isOnlyLagging(GroupState group, CandidateRecord.Builder learner) {
+    return state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        && Candidates.isComplete(learner)
+        && state.getActiveMs() < learner.getLastReportMs() + state.timeouts.progressMs
+        && (state.getCopyCount(group) >= countDomainsWithoutProofs() || !lacksReports(group));
   }
 
   private void requestLearner(
@@ -266,7 +357,8 @@ final class LearnerPlanner {
         || Penalties.isIneligible(state, group, domain)) {
       return List.of();
     }
-    return (required ? requiredCopyHosts : spareHosts)
-        .computeIfAbsent(domain, _ -> hostSelector.findLearnerHosts(group, domain, required));
+    return learnerHosts.computeIfAbsent(
+        new HostQuery(domain, group.getObjectCount(), required),
+        _ -> hostSelector.findLearnerHosts(group, domain, required));
   }
 }

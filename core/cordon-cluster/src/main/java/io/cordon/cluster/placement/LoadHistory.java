@@ -13,13 +13,16 @@ import java.util.List;
 final class LoadHistory {
   static final int PERIOD_COUNT = 6;
 
-  /** What an idle copy counts. So a light load moves nothing, and idle hosts get equal numbers. */
+  /**
+   * What an idle object counts. So a light load moves nothing, and idle hosts get equal numbers.
+   */
   private static final int BASE_KIB_PER_SECOND = 8;
 
   private final ClusterState state;
   private final List<GroupState> groups = new ArrayList<>();
   private final long[] periodKibs = new long[PERIOD_COUNT];
   private long totalKib;
+  private int objectCount;
 
   LoadHistory(ClusterState state) {
     this.state = state;
@@ -45,7 +48,10 @@ final class LoadHistory {
 
   void addGroup(GroupState group) {
     groups.add(group);
-    long baseKib = Math.ceilDiv(BASE_KIB_PER_SECOND * state.timeouts.loadPeriodMs, 1_000);
+    objectCount += group.getObjectCount();
+    long baseKib =
+        group.getObjectCount()
+            * Math.ceilDiv(BASE_KIB_PER_SECOND * state.timeouts.loadPeriodMs, 1_000);
     for (int period = 0; period < PERIOD_COUNT; period++) {
       long kib =
           baseKib
@@ -59,6 +65,10 @@ final class LoadHistory {
 
   List<GroupState> getGroups() {
     return Collections.unmodifiableList(groups);
+  }
+
+  int getObjectCount() {
+    return objectCount;
   }
 
   long getTotalKib() {
@@ -76,13 +86,14 @@ final class LoadHistory {
     return totalKib > 0;
   }
 
-  /** Returns up to {@code maxCount} of the groups, with a total of at most {@code maxKib}. */
+  /** Returns groups with at most {@code maxCount} objects and {@code maxKib} in total. */
   LoadHistory selectPart(long maxKib, int maxCount) {
     LoadHistory part = new LoadHistory(state);
     for (GroupState group : groups) {
       LoadHistory single = new LoadHistory(state);
       single.addGroup(group);
-      if (part.groups.size() < maxCount && part.totalKib + single.totalKib <= maxKib) {
+      if (part.objectCount + single.objectCount <= maxCount
+          && part.totalKib + single.totalKib <= maxKib) {
         part.addGroup(group);
       }
     }

@@ -281,16 +281,12 @@ public final class PlacementReconciler {
     return !hosts.isEmpty();
   }
 
-  /** A new spare waits for the group's other transfers, because a move also serves as a spare. */
   private void planFullGroup(GroupState group, Demand demand) {
     List<Integer> ranking = Penalties.rankDomains(state, group);
     int worstRank = ranking.indexOf(Promotions.findWorstMember(group, ranking).domain);
-    boolean transferring =
-        requestMoves(group, demand, ranking.subList(0, worstRank)) > 0
-            || group.candidates.stream()
-                .anyMatch(other -> hostSelector.isTransferring(other, /* urgent= */ false));
+    int moveCount = requestMoves(group, demand, ranking.subList(0, worstRank));
     List<Integer> lowerDomains = ranking.subList(worstRank + 1, ranking.size());
-    BitSet spareDomains = learners.planLearners(group, demand, lowerDomains, transferring);
+    BitSet spareDomains = learners.planLearners(group, demand, lowerDomains, moveCount);
     for (CandidateRecord.Builder candidate : group.candidates) {
       if (spareDomains.get(candidate.getMember().getDomain())
           && Candidates.pinsCheckpoint(candidate)) {
@@ -304,8 +300,18 @@ public final class PlacementReconciler {
                 && lowerDomains.contains(other.getMember().getDomain()));
   }
 
-  /** Requests a candidate in each free one of the first n eligible domains, and counts them. */
+  /**
+   * Requests a candidate in each free one of the first n eligible domains, and counts them. It is
+   * built as a learner, because no attempt is long enough for a background transfer.
+   */
   private int requestMoves(GroupState group, Demand demand, List<Integer> higherDomains) {
+    State initialState =
+        state.isEnabled(ProtocolFeature.REPAIR_BY_NEED) ? State.SPARE : State.AWAITED;
+    Priority priority =
+        learners.isRepairUrgent(group, Candidates.countCurrentCopies(group))
+            ? Priority.MISSING_COPY
+            : getMovePriority(group);
+    int margin = priority == Priority.MISSING_COPY ? 0 : demand.quorumMargin();
     int requestCount = 0;
     int occupiedCount = 0;
     for (int domain : higherDomains) {
@@ -317,7 +323,9 @@ public final class PlacementReconciler {
           && !Penalties.isIneligible(state, group, domain)) {
         List<Integer> hosts = findHosts(group, domain, /* lastResort= */ false);
         if (!hosts.isEmpty()) {
-          addRequest(getMovePriority(group), demand.quorumMargin(), group, State.AWAITED, hosts);
+          boolean fitsSpare =
+              hosts.stream().anyMatch(host -> hostSelector.hasSpareCapacity(group, host));
+          addRequest(priority, margin, group, fitsSpare ? initialState : State.AWAITED, hosts);
           occupiedCount++;
           requestCount++;
         }

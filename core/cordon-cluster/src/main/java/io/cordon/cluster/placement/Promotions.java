@@ -176,6 +176,8 @@ final class Promotions {
                 spare ->
                     vacancyCount > 0
                         || (!needsEveryCopy(group)
+                            && (spare.getLoaded()
+                                || !state.isEnabled(ProtocolFeature.REPAIR_BY_NEED))
                             && selectDisplaced(group, spare, ranking) != null))
             .sorted(
                 Comparator.<CandidateRecord.Builder, Boolean>comparing(

@@ -79,7 +79,7 @@ final class StalledCandidates {
       FailingHosts.recordFailure(state, stalled.getMember().getHost());
     }
     viewChanges.cancelCandidates(group, other -> other.getMember().getDomain() == domain);
-    queue.freeCapacity(selected.get(), /* lastResort= */ false);
+    queue.freeCapacity(group, selected.get(), /* lastResort= */ false);
     CandidateRecord.Builder successor = viewChanges.addCandidate(group, selected.get());
     Candidates.transitionTo(stalled.getState(), state, group, successor);
     successor
@@ -97,9 +97,11 @@ final class StalledCandidates {
     return hostSelector
         .findEligibleHosts(group, domain, /* lastResort= */ false, triedHosts)
         .stream()
-        .filter(host -> hasVacancy || (host != firstStandby && hostSelector.hasSpareCapacity(host)))
+        .filter(
+            host ->
+                hasVacancy || (host != firstStandby && hostSelector.hasSpareCapacity(group, host)))
         .min(
             Comparator.<Integer, Boolean>comparing(host -> !HostSelector.isFormerHost(group, host))
-                .thenComparing(host -> hostSelector.isFull(host, /* lastResort= */ false)));
+                .thenComparing(host -> hostSelector.isFull(group, host, /* lastResort= */ false)));
   }
 }

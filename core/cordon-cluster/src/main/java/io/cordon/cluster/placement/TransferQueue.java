@@ -43,7 +43,7 @@ final class TransferQueue {
     /** A learner without which no checkpoint can settle. It evicts another shard's surplus. */
     REQUIRED_COPY,
 
-    /** A further learner of a shard that has no copy to spare. */
+    /** A further learner of a shard whose repair is urgent. */
     MISSING_COPY,
     /**
      * Any other learner of a shard that lacks copies. It substitutes for one that got no transfer
@@ -151,7 +151,7 @@ final class TransferQueue {
         || (request.priority() == Priority.EARLY_SPARE && !tryChargeEarlySpare(request.group()))) {
       return false;
     }
-    freeCapacity(host, request.lastResort());
+    freeCapacity(request.group(), host, request.lastResort());
     CandidateRecord.Builder candidate = viewChanges.addCandidate(request.group(), host);
     Candidates.transitionTo(request.initialState(), state, request.group(), candidate);
     hostSelector.recordCandidate(
@@ -159,9 +159,9 @@ final class TransferQueue {
     return true;
   }
 
-  /** Evicts candidates from {@code host}, which has member capacity, until it can take another. */
-  void freeCapacity(int host, boolean lastResort) {
-    while (hostSelector.isFull(host, lastResort)) {
+  /** Evicts candidates from {@code host}, which has member capacity, until {@code group} fits. */
+  void freeCapacity(GroupState group, int host, boolean lastResort) {
+    while (hostSelector.isFull(group, host, lastResort)) {
       evictCandidate(host);
     }
   }
@@ -203,15 +203,17 @@ final class TransferQueue {
             .filter(
                 host ->
                     request.priority() == Priority.REQUIRED_COPY
-                        ? hostSelector.hasRequiredCopyCapacity(host)
+                        ? hostSelector.hasRequiredCopyCapacity(request.group(), host)
                         : spare
-                            ? hostSelector.hasSpareCapacity(host)
-                            : !hostSelector.isFull(host, request.lastResort()))
+                            ? hostSelector.hasSpareCapacity(request.group(), host)
+                            : !hostSelector.isFull(request.group(), host, request.lastResort()))
             .toList();
     if (hosts.isEmpty() && !spare) {
       hosts =
           request.hosts().stream()
-              .filter(host -> hostSelector.hasMemberCapacity(host, request.lastResort()))
+              .filter(
+                  host ->
+                      hostSelector.hasMemberCapacity(request.group(), host, request.lastResort()))
               .toList();
     }
 
@@ -230,7 +232,7 @@ final class TransferQueue {
   private void evictCandidate(int host) {
     GroupState owner =
         (state.isEnabled(ProtocolFeature.LEARNERS)
-                ? hostSelector.findSurplusOwner(host)
+                ? hostSelector.streamSurplusOwners(host).findFirst()
                 : Optional.<GroupState>empty())
             .or(() -> hostSelector.streamEvictableOwners(host).findFirst())
             .orElseThrow();

@@ -82,7 +82,7 @@ public final class ViewChanges {
     Penalties.recordRemoval(state, group, member, cause);
     group.chain.removeVoter(member.voterMask);
     group.members.remove(member);
-    state.hostLoads[member.host]--;
+    state.hostLoads[member.host] -= group.getObjectCount();
     group.formerMembers.removeIf(former -> former.getMember().getHost() == member.host);
     if (group.formerMembers.size() == MAX_FORMER_MEMBERS) {
       group.formerMembers.removeFirst();
@@ -117,7 +117,7 @@ public final class ViewChanges {
       Member member = successor.getMember();
       if (filter.test(member)) {
         group.successors.remove(member.getDomain());
-        state.hostLoads[member.getHost()]--;
+        state.hostLoads[member.getHost()] -= group.getObjectCount();
         // Its host deletes the copy once a later checkpoint has settled.
         group.chain.checkpointRequired = true;
         recordCandidate(group, member, true);
@@ -127,7 +127,7 @@ public final class ViewChanges {
 
   private CandidateRecord.Builder createCandidate(GroupState group, int host) {
     checkInvariant(
-        state.hostLoads[host] < state.roster.getHost(host).getCapacity(),
+        group.getObjectCount() <= state.roster.getHost(host).getCapacity() - state.hostLoads[host],
         "host %d has no free capacity",
         host);
     group.placement.setLastSerial(group.placement.getLastSerial() + 1);
@@ -144,7 +144,7 @@ public final class ViewChanges {
             .setState(CandidateRecord.State.SPARE)
             .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
 
-    state.hostLoads[host]++;
+    state.hostLoads[host] += group.getObjectCount();
     recordCandidate(group, member, false);
     return added;
   }
@@ -152,7 +152,7 @@ public final class ViewChanges {
   public void cancelCandidates(GroupState group, Predicate<CandidateRecord.Builder> filter) {
     for (CandidateRecord.Builder candidate : group.candidates.stream().filter(filter).toList()) {
       group.removeCandidate(candidate.getMember().getDomain());
-      state.hostLoads[candidate.getMember().getHost()]--;
+      state.hostLoads[candidate.getMember().getHost()] -= group.getObjectCount();
       recordCandidate(group, candidate.getMember(), true);
       cancelSuccessors(
           group, successor -> successor.getDomain() == candidate.getMember().getDomain());

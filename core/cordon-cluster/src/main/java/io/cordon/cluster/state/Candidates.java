@@ -15,7 +15,7 @@ import io.cordon.protocol.proto.ManagementRecord;
  * ACTIVATED -> OVERDUE             at the end of its attempt
  * AWAITED   -> OVERDUE             at the end of its attempt
  * OVERDUE   -> EXPIRED             after candidateLifetimeMs
- * SPARE     -> EXPIRED             after candidateLifetimeMs without a join or a timely report
+ * SPARE     -> EXPIRED             after candidateLifetimeMs without progress, a join or a timely report
  * EXPIRED   -> OVERDUE             at the join of an incomplete copy
  * EXPIRED   -> SPARE               at a timely report of a complete copy
  * ACTIVATED, AWAITED, OVERDUE -> member, SPARE
@@ -114,6 +114,16 @@ public final class Candidates {
   public static void recordProgress(ClusterState state, CandidateRecord.Builder candidate) {
     if (state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
       candidate.setLastProgressMs(state.getActiveMs()).setLastReportMs(state.getActiveMs());
+    }
+  }
+
+  /** A learner whose transfer advances does not expire, so a large shard gets no further copy. */
+  public static void extendTransfer(ClusterState state, CandidateRecord.Builder candidate) {
+    if (state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
+        && candidate.getState() == State.SPARE
+        && !isComplete(candidate)
+        && state.getActiveMs() < candidate.getPlacedMs() + state.timeouts.maxTransferMs) {
+      candidate.setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs);
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state on which the rules operate, and its encoding. */
@@ -49,7 +50,7 @@ public final class ClusterState {
   /** By digest, oldest first. */
   public final LinkedHashMap<ByteString, RecentBundle.Builder> bundles = new LinkedHashMap<>();
 
-  /** Members and candidates by host index. */
+  /** The objects of the members, candidates and successors, by host index. */
   public int[] hostLoads;
 
   public Roster roster;
@@ -75,15 +76,23 @@ public final class ClusterState {
     record.getHostsList().forEach(host -> hosts.add(host.toBuilder()));
     hostLoads = new int[record.getMembership().getHostsCount()];
     for (GroupRecord groupRecord : record.getGroupsList()) {
-      GroupState group = new GroupState(groups.size(), groupRecord, configs);
-      group.members.forEach(member -> hostLoads[member.host]++);
-      group.candidates.forEach(candidate -> hostLoads[candidate.getMember().getHost()]++);
-      group.successors.values().forEach(successor -> hostLoads[successor.getMember().getHost()]++);
-      groups.add(group);
+      groups.add(new GroupState(groups.size(), groupRecord, configs));
     }
+    recountHostLoads();
     record.getBundlesList().forEach(bundle -> bundles.put(bundle.getDigest(), bundle.toBuilder()));
     roster = new Roster(record.getMembership());
     extendToRoster();
+  }
+
+  /** A split changes the weights of a shard's copies. */
+  private void recountHostLoads() {
+    Arrays.fill(hostLoads, 0);
+    for (GroupState group : groups) {
+      int weight = group.getObjectCount();
+      group.members.forEach(member -> hostLoads[member.host] += weight);
+      group.candidates.forEach(candidate -> hostLoads[candidate.getMember().getHost()] += weight);
+      group.successors.values().forEach(other -> hostLoads[other.getMember().getHost()] += weight);
+    }
   }
 
   /** Returns the state at commit 0, before the records of the initial views. */
@@ -157,6 +166,12 @@ public final class ClusterState {
         : replicaCount + cluster.getParameters().getSpareCount();
   }
 
+  /** Returns the number of complete copies below which the repair of {@code group} is urgent. */
+  public int getUrgentCopyCount(GroupState group) {
+    return RepairGoals.getUrgentCopyCount(
+        roster, getCopyCount(group), group.placement.getTargetCount());
+  }
+
   /**
    * Returns how many domains must have a complete copy of a checkpoint before it settles: f + 2, or
    * f + 1 without the capacity for that, or 0 if operators have waived it.
@@ -187,6 +202,13 @@ public final class ClusterState {
   /** Returns the same index for all shards that are bundled with the group's. */
   public int getFirstBundledShard(GroupState group) {
     return placement.listBundledShards(group.getAncestorShard()).getFirst();
+  }
+
+  /** Returns whether {@code host} was in the group's copyset at genesis. */
+  public boolean isCopysetHost(GroupState group, int host) {
+    return placement
+        .findCopysetHost(getFirstBundledShard(group), roster.getDomainOf(host))
+        .equals(Optional.of(host));
   }
 
   /** Returns whether {@code host} has a replica of a shard that is bundled with the group's. */
@@ -229,6 +251,7 @@ public final class ClusterState {
   /** Adds the next shard, which has no replica yet. */
   public GroupState addGroup(GroupRecord record) {
     groups.add(new GroupState(groups.size(), record, configs));
+    recountHostLoads();
     extendToRoster();
     return groups.getLast();
   }
@@ -284,7 +307,7 @@ public final class ClusterState {
 
   /** Creates the state of the roster's new domains and hosts, each with a grace period. */
   public void extendToRoster() {
-    requiredHolderCount = RequiredHolders.countRequiredHolders(roster, groups.size());
+    requiredHolderCount = RequiredHolders.countRequiredHolders(roster, cluster.getObjectCount());
     long graceEndMs = getActiveMs() + timeouts.graceMs;
     while (domains.size() < roster.getDomainCount()) {
       domains.add(DomainRecord.newBuilder().setGraceEndMs(graceEndMs));

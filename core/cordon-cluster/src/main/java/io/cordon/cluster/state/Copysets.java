@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * syncs and header signatures. Shard i is in copyset i modulo the count.
  */
 final class Copysets {
-  static final Copysets NONE = new Copysets(List.of());
+  static final Copysets NONE = new Copysets(List.of(), 0);
 
   /**
    * With fewer member ranks for each domain, some domains would have most members. Such a cluster
@@ -28,17 +28,21 @@ final class Copysets {
    */
   private static final double MIN_MEMBER_RANKS_PER_DOMAIN = 1.75;
 
-  /** For each copyset, its hosts by domain, in order of rank. */
+  /** For each copyset, or for each shard, its hosts by domain, in order of rank. */
   private final List<Map<Integer, Integer>> hostsByDomain;
 
-  private Copysets(List<Map<Integer, Integer>> hostsByDomain) {
+  private final int copysetCount;
+
+  Copysets(List<Map<Integer, Integer>> hostsByDomain, int copysetCount) {
     this.hostsByDomain = hostsByDomain;
+    this.copysetCount = copysetCount;
   }
 
   /**
    * Returns as many copysets as put each host into one, or none if the shards differ in their size
-   * or pins. With fewer than f + 2 copies there are none either: replacements then need transfers,
-   * whose sources must be scattered.
+   * or pins. This is for a genesis file without listed shards or sites. With fewer than f + 2
+   * copies there are none either: replacements then need transfers, whose sources must be
+   * scattered.
    *
    * @param shuffler gives a new list of all domains in the pseudorandom order of one copyset
    */
@@ -47,21 +51,12 @@ final class Copysets {
     List<InitialShard> shards = InitialShard.listShards(genesis);
     InitialShard spec = shards.getFirst();
     int copyCount = Copies.getCopyCount(genesis.getParameters(), roster, spec.replicaCount());
-    long hostCount =
-        IntStream.range(0, roster.getHostCount())
-            .filter(
-                host -> roster.isActiveHost(host) && !Placement.isDedicatedStandby(roster, host))
-            .count();
-    long copysetCount = Math.min(shards.size(), hostCount / copyCount);
+    int copysetCount = Math.min(shards.size(), countReplicaHosts(roster) / copyCount);
     if (copysetCount == shards.size()
         || copyCount < Endorsements.getRequiredDomainCount(roster)
         || copysetCount * spec.replicaCount()
             < MIN_MEMBER_RANKS_PER_DOMAIN * roster.getActiveDomains().size()
-        || shards.stream()
-            .anyMatch(
-                other ->
-                    other.replicaCount() != spec.replicaCount()
-                        || !other.pinnedDomains().equals(spec.pinnedDomains()))) {
+        || !haveSameSettings(shards)) {
       return NONE;
     }
     int[] copyLoads = new int[roster.getDomainCount()];
@@ -78,7 +73,7 @@ final class Copysets {
               .limit(copyCount)
               .sorted(pinnedFirst.thenComparingInt(domain -> memberLoads[domain]))
               .toList();
-      int shardCount = (int) Math.ceilDiv(shards.size() - copysets.size(), copysetCount);
+      int shardCount = Math.ceilDiv(shards.size() - copysets.size(), copysetCount);
       Map<Integer, Integer> hosts = new LinkedHashMap<>();
       for (int domain : domains) {
         memberLoads[domain] += hosts.size() < spec.replicaCount() ? 1 : 0;
@@ -92,7 +87,29 @@ final class Copysets {
       }
       copysets.add(hosts);
     }
-    return new Copysets(copysets);
+    return new Copysets(copysets, copysetCount);
+  }
+
+  static int countReplicaHosts(Roster roster) {
+    return (int)
+        IntStream.range(0, roster.getHostCount())
+            .filter(
+                host -> roster.isActiveHost(host) && !Placement.isDedicatedStandby(roster, host))
+            .count();
+  }
+
+  static boolean haveSameSettings(List<InitialShard> shards) {
+    InitialShard first = shards.getFirst();
+    return shards.stream()
+        .allMatch(
+            other ->
+                other.replicaCount() == first.replicaCount()
+                    && other.pinnedDomains().equals(first.pinnedDomains()));
+  }
+
+  /** Returns the index of the copyset of {@code shard}, which must have one. */
+  int getCopyset(int shard) {
+    return shard % copysetCount;
   }
 
   /** Returns the domains of the shard's copyset in order of rank, or none. */

@@ -157,6 +157,11 @@ public final class GroupState {
     return placement.hasAncestorShard() ? placement.getAncestorShard() : shard;
   }
 
+  /** Returns the weight of one copy in {@link ClusterState#hostLoads}. */
+  public int getObjectCount() {
+    return CopyWeights.getWeight(chain.getObjectRanges());
+  }
+
   public int getQuorum() {
     return quorum;
   }

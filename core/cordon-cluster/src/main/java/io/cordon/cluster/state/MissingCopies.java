@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.View;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -17,6 +18,28 @@ import java.util.stream.Stream;
 /** Finds the shards that lack complete copies, and have a host on which the log can build one. */
 public record MissingCopies(
     Parameters parameters, Roster roster, GlobalState globalState, List<View> views) {
+  /** The free capacity, in objects. That of a domain is of its best host for a learner. */
+  private static final class Availability {
+    final int[] freeCountsByHost;
+    final int[] maxFreeCountsByDomain;
+    int lostDomainCount;
+
+    Availability(Roster roster) {
+      freeCountsByHost = new int[roster.getHostCount()];
+      Arrays.setAll(freeCountsByHost, host -> roster.getHost(host).getCapacity());
+      maxFreeCountsByDomain = new int[roster.getDomainCount()];
+    }
+
+    BitSet findFreeDomains(View view) {
+      int weight = CopyWeights.getLearnerWeight(view.getObjectRangesList());
+      BitSet domains = new BitSet();
+      for (int domain = 0; domain < maxFreeCountsByDomain.length; domain++) {
+        domains.set(domain, weight <= maxFreeCountsByDomain[domain]);
+      }
+      return domains;
+    }
+  }
+
   /**
    * Returns nothing if no copy is left to wait for.
    *
@@ -45,8 +68,8 @@ public record MissingCopies(
 
   /** Returns whether a missing copy is being built, or an available host has capacity for it. */
   public boolean canBuildCopy() {
-    BitSet freeDomains = findFreeDomains(findUnavailableHosts());
-    return views.stream().anyMatch(view -> awaitsCopy(view, freeDomains));
+    Availability availability = computeAvailability(findUnavailableHosts());
+    return views.stream().anyMatch(view -> awaitsCopy(view, availability));
   }
 
   public boolean hasCopyInDomain(View view, int domain) {
@@ -60,26 +83,28 @@ public record MissingCopies(
 
   private List<View> listIncompleteViews(
       BitSet unavailableHosts, IntFunction<List<Integer>> rankings) {
-    BitSet freeDomains = findFreeDomains(unavailableHosts);
-    int[] loads = countLoads();
+    Availability availability = computeAvailability(unavailableHosts);
     return views.stream()
-        .filter(view -> awaitsCopy(view, freeDomains))
-        .filter(view -> !awaitsOnlyDisplacement(view, freeDomains, loads, rankings))
+        .filter(view -> awaitsCopy(view, availability))
+        .filter(view -> !awaitsOnlyDisplacement(view, availability, rankings))
         .toList();
   }
 
   private int getCopyCount(View view) {
-    return Copies.getCopyCount(
-        parameters,
-        roster,
-        Math.max(view.getReplicaCount(), getLearners(view).getTargetReplicaCount()));
+    return Copies.getCopyCount(parameters, roster, getTargetCount(view));
   }
 
-  private boolean awaitsCopy(View view, BitSet freeDomains) {
+  private int getTargetCount(View view) {
+    return Math.max(view.getReplicaCount(), getLearners(view).getTargetReplicaCount());
+  }
+
+  private boolean awaitsCopy(View view, Availability availability) {
     List<Integer> holderHosts = listHolderHosts(view);
-    BitSet otherDomains = (BitSet) freeDomains.clone();
+    BitSet otherDomains = availability.findFreeDomains(view);
     holderHosts.forEach(host -> otherDomains.clear(roster.getDomainOf(host)));
-    return holderHosts.size() < getCopyCount(view)
+    return holderHosts.size()
+            < RepairGoals.getRepairCopyCount(
+                roster, getCopyCount(view), getTargetCount(view), availability.lostDomainCount)
         && (getLearners(view).getIncompleteHostsCount() > 0 || !otherDomains.isEmpty());
   }
 
@@ -88,14 +113,15 @@ public record MissingCopies(
    * rank, and no domain has capacity for a further learner, even after its member has left.
    */
   private boolean awaitsOnlyDisplacement(
-      View view, BitSet freeDomains, int[] loads, IntFunction<List<Integer>> rankings) {
+      View view, Availability availability, IntFunction<List<Integer>> rankings) {
     ShardLearners learners = getLearners(view);
     List<Integer> memberHosts = view.getMembersList().stream().map(Member::getHost).toList();
-    if (!freeDomains.isEmpty()
-        || memberHosts.size() < Math.max(view.getReplicaCount(), learners.getTargetReplicaCount())
+    int weight = CopyWeights.getWeight(view.getObjectRangesList());
+    if (!availability.findFreeDomains(view).isEmpty()
+        || memberHosts.size() < getTargetCount(view)
         || listHolderHosts(view).size() < Endorsements.getRequiredDomainCount(roster)
         || Stream.concat(memberHosts.stream(), learners.getIncompleteHostsList().stream())
-            .anyMatch(host -> loads[host] < roster.getHost(host).getCapacity())) {
+            .anyMatch(host -> weight <= availability.freeCountsByHost[host])) {
       return false;
     }
     List<Integer> ranking = rankings.apply(view.getShard());
@@ -107,28 +133,32 @@ public record MissingCopies(
     return hosts.stream().map(roster::getDomainOf).mapToInt(ranking::indexOf).max().orElse(-1);
   }
 
-  private int[] countLoads() {
-    int[] loads = new int[roster.getHostCount()];
+  private Availability computeAvailability(BitSet unavailableHosts) {
+    Availability availability = new Availability(roster);
+    int[] freeCounts = availability.freeCountsByHost;
     for (View view : views) {
-      listHolderHosts(view).forEach(host -> loads[host]++);
-      getLearners(view).getIncompleteHostsList().forEach(host -> loads[host]++);
+      int weight = CopyWeights.getWeight(view.getObjectRangesList());
+      listHolderHosts(view).forEach(host -> freeCounts[host] -= weight);
+      getLearners(view).getIncompleteHostsList().forEach(host -> freeCounts[host] -= weight);
     }
-    return loads;
+    for (int domain : roster.getActiveDomains()) {
+      List<Integer> hosts = roster.getActiveHosts(domain);
+      availability.maxFreeCountsByDomain[domain] =
+          hosts.stream()
+              .filter(host -> !unavailableHosts.get(host))
+              .filter(host -> !Placement.isDedicatedStandby(roster, host))
+              .mapToInt(host -> freeCounts[host])
+              .max()
+              .orElse(0);
+      availability.lostDomainCount +=
+          hosts.stream().allMatch(host -> unavailableHosts.get(host) && isLost(host)) ? 1 : 0;
+    }
+    return availability;
   }
 
-  /** Returns the domains with a host that can take a learner, and then still a member. */
-  private BitSet findFreeDomains(BitSet unavailableHosts) {
-    int[] loads = countLoads();
-    BitSet domains = new BitSet();
-    for (int host = 0; host < loads.length; host++) {
-      if (roster.isActiveHost(host)
-          && !unavailableHosts.get(host)
-          && !Placement.isDedicatedStandby(roster, host)
-          && loads[host] + 1 < roster.getHost(host).getCapacity()) {
-        domains.set(roster.getDomainOf(host));
-      }
-    }
-    return domains;
+  private boolean isLost(int host) {
+    return globalState.getDownHostsList().contains(host)
+        || globalState.getPurgatoryList().stream().anyMatch(entry -> entry.getHost() == host);
   }
 
   private BitSet findUnavailableHosts() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,6 +41,8 @@ public final class Placement {
   private final List<List<Member>> initialLearners = new ArrayList<>();
   private final List<List<Integer>> bundledShards = new ArrayList<>();
   private final boolean hasLearners;
+  private final Sites sites;
+  private final boolean isSpread;
   private final Copysets copysets;
 
   private Placement(Genesis genesis) {
@@ -49,11 +52,16 @@ public final class Placement {
     this.hostLoads = new int[roster.getHostCount()];
     this.domainLoads = new int[roster.getDomainCount()];
     hasLearners = ProtocolFeature.LEARNERS.isEnabled(genesis.getFormatVersion());
-    copysets =
-        hasLearners
-            ? Copysets.createCopysets(
-                genesis, roster, copyset -> shuffleDomains(copyset, roster.getDomainCount()))
-            : Copysets.NONE;
+    sites = new Sites(roster);
+    isSpread =
+        ProtocolFeature.SHARDS.isEnabled(genesis.getFormatVersion())
+            && (genesis.getShardsCount() > 0 || sites.getSiteCount() > 1);
+    IntFunction<List<Integer>> shuffler = shard -> shuffleDomains(shard, roster.getDomainCount());
+    if (isSpread) {
+      copysets = new SpreadCopysets(genesis, roster, sites, shuffler).createCopysets();
+    } else {
+      copysets = hasLearners ? Copysets.createCopysets(genesis, roster, shuffler) : Copysets.NONE;
+    }
   }
 
   /**
@@ -101,11 +109,17 @@ public final class Placement {
   }
 
   /**
-   * Returns the shards that start with the copyset and the preferred proposer of {@code shard},
-   * itself included. They share their later ranks and hosts, so that a repair keeps their bundles.
+   * Returns the shards that start in the copyset of {@code shard}, itself included. Without listed
+   * shards or sites, they also have its preferred proposer. They share their later ranks and hosts,
+   * so that a repair adds few peers to a host.
    */
   public List<Integer> listBundledShards(int shard) {
     return bundledShards.get(shard);
+  }
+
+  /** Returns the host of the copyset of {@code shard} in {@code domain}. */
+  Optional<Integer> findCopysetHost(int shard, int domain) {
+    return copysets.findHost(shard, domain);
   }
 
   /** Returns view 0 of every shard. */
@@ -167,9 +181,8 @@ public final class Placement {
         leaders.set(rank, domain);
       }
     }
-    Set<Integer> ranking = new LinkedHashSet<>(leaders);
-    ranking.addAll(shuffleDomains(listBundledShards(shard).getFirst(), domainCount));
-    return List.copyOf(ranking);
+    List<Integer> domains = shuffleDomains(listBundledShards(shard).getFirst(), domainCount);
+    return List.copyOf(sites.extendPrefix(leaders, domains, domainCount));
   }
 
   /**
@@ -177,7 +190,7 @@ public final class Placement {
    * domain with enough other hosts, a standby counts as three quarters full: it applies the whole
    * log, and after a failover its replicas would slow the domain's blocks.
    *
-   * @param hostLoads members and candidates by host index
+   * @param hostLoads the objects of the members and candidates, by host index
    */
   public static Comparator<Integer> createHostOrder(Roster roster, int domain, int[] hostLoads) {
     List<Integer> standbys = roster.getStandbys(domain);
@@ -242,7 +255,7 @@ public final class Placement {
       for (View view : initialViews) {
         List<Integer> leaders = leadingDomains.get(view.getShard());
         List<Integer> domains = freeDomains.get(view.getShard());
-        if (index < Math.max(1, countLearners(view))
+        if (index < Math.max(isSpread ? 0 : 1, countLearners(view))
             && leaders.size() == view.getReplicaCount() + index
             && !domains.isEmpty()) {
           Integer domain =
@@ -265,9 +278,11 @@ public final class Placement {
             Collections.min(
                 view.getMembersList(),
                 Comparator.comparing(Member::getDomain, Views.createProposerOrder(shard)));
-        shards =
-            shardsByKey.computeIfAbsent(
-                List.of(copysets.listDomains(shard), proposer.getHost()), _ -> new ArrayList<>());
+        List<Object> key =
+            isSpread
+                ? List.of(copysets.getCopyset(shard))
+                : List.of(copysets.listDomains(shard), proposer.getHost());
+        shards = shardsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
       }
       shards.add(shard);
       bundledShards.add(shards);
@@ -281,20 +296,17 @@ public final class Placement {
         : 0;
   }
 
-  /** A learner leaves its host room for a member. The log places those that do not fit here. */
+  /** The log places the learners that do not fit here. */
   private void placeLearners(View view) {
     int shard = view.getShard();
+    int weight = CopyWeights.getLearnerWeight(view.getObjectRangesList());
     List<Member> learners = new ArrayList<>();
     for (int domain :
         leadingDomains
             .get(shard)
             .subList(view.getMembersCount(), view.getMembersCount() + countLearners(view))) {
       selectHost(
-              shard,
-              domain,
-              host ->
-                  hostLoads[host] + 1 < roster.getHost(host).getCapacity()
-                      && !isDedicatedStandby(roster, host))
+              shard, domain, host -> hasCapacity(host, weight) && !isDedicatedStandby(roster, host))
           .ifPresent(
               host ->
                   learners.add(
@@ -308,13 +320,17 @@ public final class Placement {
         selectHost(
             view.getShard(),
             domain,
-            index -> hostLoads[index] < roster.getHost(index).getCapacity());
+            index -> hasCapacity(index, CopyWeights.getWeight(view.getObjectRangesList())));
     if (host.isEmpty()) {
       return false;
     }
     domainLoads[domain]++;
     view.addMembers(addReplica(view.getShard(), view.getMembersCount() + 1, host.get()));
     return true;
+  }
+
+  private boolean hasCapacity(int host, int weight) {
+    return weight <= roster.getHost(host).getCapacity() - hostLoads[host];
   }
 
   private Optional<Integer> selectHost(int shard, int domain, Predicate<Integer> hostFilter) {
@@ -329,7 +345,7 @@ public final class Placement {
   }
 
   private Member addReplica(int shard, int serial, int host) {
-    hostLoads[host]++;
+    hostLoads[host] += CopyWeights.getWeight(shards.get(shard).objectRanges());
     return Member.newBuilder()
         .setReplicaId(ReplicaIds.createReplicaId(shard, serial))
         .setHost(host)

@@ -7,6 +7,7 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Genesis;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,21 +17,28 @@ import java.util.Optional;
 public final class RequiredHolders {
   private RequiredHolders() {}
 
-  /** Returns f + 2, or 0 if the configured capacity is below f + 2 copies of every shard. */
-  public static int countRequiredHolders(Roster roster, int shardCount) {
+  /** Returns f + 2, or 0 if the configured capacity is below f + 2 copies of every object. */
+  public static int countRequiredHolders(Roster roster, int objectCount) {
+    return countRequiredHolders(roster, objectCount, /* shardWeight= */ 1);
+  }
+
+  /** A host that cannot hold all objects holds only whole shards of {@code shardWeight}. */
+  private static int countRequiredHolders(Roster roster, int objectCount, int shardWeight) {
     long[] capacities = new long[roster.getDomainCount()];
     for (int host = 0; host < roster.getHostCount(); host++) {
       int domain = roster.getDomainOf(host);
       if (!roster.getHost(host).getRemoved()
           && !roster.getDomain(domain).getRemoved()
           && !Placement.isDedicatedStandby(roster, host)) {
-        capacities[domain] += roster.getHost(host).getCapacity();
+        int capacity = roster.getHost(host).getCapacity();
+        capacities[domain] +=
+            capacity >= objectCount ? capacity : capacity - capacity % shardWeight;
       }
     }
     long copyCount =
-        Arrays.stream(capacities).map(capacity -> Math.min(capacity, shardCount)).sum();
+        Arrays.stream(capacities).map(capacity -> Math.min(capacity, objectCount)).sum();
     int requiredCount = Endorsements.getRequiredDomainCount(roster);
-    return copyCount >= (long) requiredCount * shardCount ? requiredCount : 0;
+    return copyCount >= (long) requiredCount * objectCount ? requiredCount : 0;
   }
 
   /**
@@ -56,9 +64,15 @@ public final class RequiredHolders {
    */
   public static void validateCapacity(Genesis genesis) throws InvalidMessageException {
     Roster roster = new Roster(genesis.getMembership());
+    List<InitialShard> shards = InitialShard.listShards(genesis);
+    int maxWeight =
+        shards.stream()
+            .mapToInt(shard -> CopyWeights.getWeight(shard.objectRanges()))
+            .max()
+            .orElse(1);
     if (roster.getMaxFaulty() > 0
-        && countRequiredHolders(roster, InitialShard.listShards(genesis).size()) == 0
-        && countWaivedShards(genesis, roster) < InitialShard.listShards(genesis).size()) {
+        && countRequiredHolders(roster, genesis.getObjectsCount(), maxWeight) == 0
+        && countWaivedShards(genesis, roster) < shards.size()) {
       int requiredCount = Endorsements.getRequiredDomainCount(roster);
       throw new InvalidMessageException(
           "the hosts lack the capacity for %d copies of each shard, which protect it from deletion by %d compromised domains; raise capacity, or accept that risk with a copy_count and replicas below %d",

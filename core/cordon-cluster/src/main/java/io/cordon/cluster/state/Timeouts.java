@@ -53,6 +53,15 @@ public final class Timeouts {
   /** An overdue candidate, or a spare that sends no join, expires after this time: 60 s. */
   public final long candidateLifetimeMs;
 
+  /** Progress reports keep a learner's transfer slot for this long: 2 min. */
+  public final long transferSlotMs;
+
+  /** Progress reports keep a learner from expiring for this long: 15 min, or 1.8 GB at 2 MB/s. */
+  public final long maxTransferMs;
+
+  /** Copies that are not urgent wait this long for their lost domain to return: 3 min. */
+  public final long repairDelayMs;
+
   /** Interval between the balancer's plans: 2 s. */
   public final long balanceIntervalMs;
 
@@ -92,6 +101,9 @@ public final class Timeouts {
     progressMs = attemptMs * 2;
     fillMs = attemptMs * 4;
     candidateLifetimeMs = suspicionMs * 15;
+    transferSlotMs = candidateLifetimeMs * 2;
+    maxTransferMs = candidateLifetimeMs * 15;
+    repairDelayMs = candidateLifetimeMs * 3;
     balanceIntervalMs = suspicionMs / 2;
     loadPeriodMs = balanceIntervalMs * 5;
     disputeMs = suspicionMs * 5;
