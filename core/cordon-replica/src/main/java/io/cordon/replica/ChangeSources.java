@@ -1,5 +1,7 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.ShardMap;
+import java.util.stream.IntStream;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.changes.ChangeHistory;
@@ -14,30 +16,51 @@ final class ChangeSources {
   private ChangeSources() {}
 
   static ChangeHistory createHistory(ReplicaContext context, ReplicaSet replicas) {
+    ShardMap initialShards = context.cluster.createInitialShardMap();
     return new ChangeHistory(
         context,
         replicas.getDiskPressure(),
         () -> selectActiveCopies(replicas.listCopies()),
-        object -> replicas.getCopies(object).stream().anyMatch(ChangeSources::isBehind));
+        object ->
+            streamRelatedShards(context, initialShards, object)
+                .anyMatch(
+                    shard -> replicas.getCopies(shard).stream().anyMatch(ChangeSources::isBehind)));
+  }
+
+  /**
+   * Returns the shards that descend from the initial shard of {@code object}. They include each one
+   * that had it before a split, whose replay can still compute its blocks.
+   */
+  private static IntStream streamRelatedShards(
+      ReplicaContext context, ShardMap initialShards, int object) {
+    ShardMap shards = context.clusterState.getShardMap();
+    int initialShard = initialShards.getShardOf(object);
+    return IntStream.concat(
+        IntStream.of(initialShard),
+        IntStream.range(initialShards.getShardCount(), shards.getShardCount())
+            .filter(
+                shard ->
+                    initialShards.getShardOf(shards.getObjects(shard).getFirstObject())
+                        == initialShard));
   }
 
   /**
    * Returns the fields of the copy's status that describe its history. A download precedes the
    * copying of the history, so its chunks count as progress of that. Without a quorum it may have
-   * no source, and the removal of a lost object's hosts must not await it.
+   * no source, and the removal of a lost shard's hosts must not await it.
    */
   static ReplicaStatus getStatus(ReplicaContext context, Replica copy) {
     if (!copy.changes.isEnabled()) {
       // A command takes CHANGE_HISTORY_STATE_UNAVAILABLE for a gap.
       return ReplicaStatus.getDefaultInstance();
     }
-    int object = copy.role.getShard();
+    int shard = copy.role.getShard();
     if (!needsHistory(copy)
         && !(RetirementPolicy.isActive(copy)
-            && Views.hasQuorum(context.clusterState.getGroup(object).getView()))) {
+            && Views.hasQuorum(context.clusterState.getGroup(shard).getView()))) {
       return ReplicaStatus.getDefaultInstance();
     }
-    ReplicaStatus status = copy.changes.getStatus(object, copy.execution);
+    ReplicaStatus status = copy.changes.getStatus(shard, copy.execution);
     return status.toBuilder()
         .setMissingChangeMs(status.getMissingChangeMs() + copy.loader.getReceivedChunkCount())
         .build();

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of the passes over one copy's chain, each from its head backwards. The first pass
+ * The progress of the passes over one object's chain, each from its head backwards. The first pass
  * establishes that the host has the chain. Later ones are audits, which find damage.
  */
 final class ChainWalk {
@@ -66,6 +66,10 @@ final class ChainWalk {
     this.object = object;
     this.execution = execution;
     this.startTimeMs = startTimeMs;
+  }
+
+  boolean isComplete() {
+    return checked && gap == null;
   }
 
   /** Returns the position of the last block of {@code head}. */

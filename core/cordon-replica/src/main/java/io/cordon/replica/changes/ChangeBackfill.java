@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.execution.ChangeHeads;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ChangeChains;
@@ -29,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the retained chain of each of the host's copies complete. Otherwise moves, lost disks and
+ * Keeps the retained chains of the objects of the host's copies complete. Otherwise moves, lost disks and
  * damage would erode the history. It walks a chain backwards from the head in the copy's state, so
  * it trusts no peer, and copies the blocks that the host lacks.
  */
@@ -61,10 +62,7 @@ final class ChangeBackfill {
   private final ChangeStore store;
   private final DiskPressure disk;
   private final DiskQueue headReads;
-
-  /** The walk that had the last turn comes last. */
-  private final SequencedMap<Integer, ChainWalk> walksByObject = new LinkedHashMap<>();
-
+  private final ChainWalks walks = new ChainWalks();
   private final Map<Integer, Long> lastFailuresMsByHost = new HashMap<>();
   private int openReadCount;
   private long nextAuditReadMs = Long.MIN_VALUE;
@@ -79,54 +77,19 @@ final class ChangeBackfill {
     headReads = new DiskQueue(context.environment);
   }
 
-  /** Gives each of the host's present copies a walk, and continues the walks. */
-  void handleTick(Map<Integer, ExecutionPipeline> copiesByObject) {
-    walksByObject
-        .values()
-        .removeIf(walk -> !walk.execution.equals(copiesByObject.get(walk.object)));
-    copiesByObject.forEach(
-        (object, execution) ->
-            walksByObject.computeIfAbsent(
-                object, _ -> new ChainWalk(object, execution, context.getNowMs())));
+  /** Gives each object of the host's present copies a walk, and continues the walks. */
+  void handleTick(Map<Integer, ExecutionPipeline> copiesByShard) {
+    walks.updateCopies(copiesByShard, context.clusterState.getShardMap(), context.getNowMs());
     runStep();
   }
 
-  /** Returns the fields of the copy's status that describe its history. */
-  ReplicaStatus getStatus(int object, ExecutionPipeline execution) {
-    ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setShard(object);
-    long missingMs = context.environment.getChangeDisk().getRetentionMs();
-    if (walksByObject.get(object) instanceof ChainWalk walk && walk.execution.equals(execution)) {
-      if (walk.checked && isChainDurable(walk)) {
-        return status
-            .setChangeHistory(
-                walk.gap == null
-                    ? ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE
-                    : ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
-            .build();
-      } else if (walk.checked) {
-        missingMs = 0;
-      } else if (walk.position instanceof Position position) {
-        missingMs = Math.max(0, position.timeMs() - store.getExpiryTimeMs());
-      }
-    }
-    return status
-        .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)
-        .setMissingChangeMs(missingMs)
-        .build();
-  }
-
-  /**
-   * A walk also accepts blocks that are only in memory. The copy's replay restores only those that
-   * it has executed, and a retired copy or an endorser can have added those up to its base height.
-   */
-  private boolean isChainDurable(ChainWalk walk) {
-    return !store.hasUnwrittenCopy(walk.object)
-        && !store.hasFailedWrite()
-        && store.getDurableHeight(walk.object) >= walk.execution.getBaseHeight();
+  /** Returns the fields of the copy's status that describe the chains of all its objects. */
+  ReplicaStatus getStatus(int shard, ExecutionPipeline execution) {
+    return walks.createStatus(shard, execution, store);
   }
 
   void acceptReply(int host, ChangeReply reply) {
-    if (!(walksByObject.get(reply.getPath().getObject()) instanceof ChainWalk walk
+    if (!(walks.findWalk(reply.getPath().getObject()) instanceof ChainWalk walk
         && walk.search instanceof BlockSearch search
         && search.expectsReply(host)
         && search.path.equals(reply.getPath()))) {
@@ -142,7 +105,7 @@ final class ChangeBackfill {
     if (!blocks.isEmpty()) {
       blocks
           .reversed()
-          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+          .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
       walk.sourceHosts.add(host);
       walk.checked = false;
       walk.readCount = 0;
@@ -177,12 +140,20 @@ final class ChangeBackfill {
       return;
     }
     continueGapAudits();
-    for (ChainWalk walk : List.copyOf(walksByObject.values())) {
-      if (walk.search instanceof BlockSearch search && search.isInRound()
+    long nowMs = context.getNowMs();
+    for (ChainWalk walk : walks.listActiveWalks()) {
+      if (walk.isComplete() && !walk.reading) {
+        walks.scheduleAudit(walk, nowMs);
+      } else if (walk.search instanceof BlockSearch search && search.isInRound()
           ? tryContinueRound(walk, search)
           : tryStartRead(walk)) {
-        walksByObject.putLast(walk.object, walk);
+        walks.moveToEnd(walk);
       }
+    }
+    if (nowMs >= nextAuditReadMs
+        && !isSaturated()
+        && walks.takeDueAudit(nowMs) instanceof ChainWalk walk) {
+      tryStartRead(walk);
     }
   }
 
@@ -209,7 +180,7 @@ final class ChangeBackfill {
 
   private void readHead(ChainWalk walk, ObjectState state) {
     headReads.addTask(
-        () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
+        () -> readStoredHead(state, walk.object),
         head -> {
           finishRead(walk);
           moveTo(walk, walk.startPass(head));
@@ -218,6 +189,11 @@ final class ChangeBackfill {
           finishRead(walk);
           walk.nextReadMs = context.getNowMs() + RETRY_DELAY_MS;
         });
+  }
+
+  private ChangeHead readStoredHead(ObjectState shardState, int object) {
+    return ChangeHeads.readHead(
+        shardState.getObjectState(object), context.cluster.getClusterId(), object);
   }
 
   private void readBlocks(ChainWalk walk, Position position) {
@@ -246,7 +222,7 @@ final class ChangeBackfill {
     long nowMs = context.getNowMs();
     ChainWalk next = null;
     long oldestTimeMs = nowMs;
-    for (ChainWalk walk : walksByObject.values()) {
+    for (ChainWalk walk : walks.listActiveWalks()) {
       if (!walk.checked || walk.gap == null) {
         walk.audit = null;
       } else if (walk.audit == null) {
@@ -280,7 +256,7 @@ final class ChangeBackfill {
           () -> finishAuditRead(walk, audit, position, /* block= */ null));
     } else {
       headReads.addTask(
-          () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
+          () -> readStoredHead(state, walk.object),
           head -> {
             audit.reading = false;
             audit.head = head;
@@ -352,9 +328,11 @@ final class ChangeBackfill {
 
   private boolean tryContinueRound(ChainWalk walk, BlockSearch search) {
     long nowMs = context.getNowMs();
+    if (nowMs < Math.max(nextRequestMs, walk.startTimeMs + START_DELAY_MS)) {
+      return false;
+    }
     List<Integer> silentHosts = search.listSilentHosts();
-    if (nowMs < Math.max(nextRequestMs, walk.startTimeMs + START_DELAY_MS)
-        || !store.acceptsCopies()
+    if (!store.acceptsCopies()
         || !disk.hasSpaceForImports()
         || (!silentHosts.isEmpty()
             && nowMs - search.getWaveTimeMs() < BlockSearch.REPLY_TIMEOUT_MS)) {
@@ -362,7 +340,8 @@ final class ChangeBackfill {
     }
     silentHosts.forEach(host -> lastFailuresMsByHost.put(host, nowMs));
     Set<Integer> likelyHosts = new TreeSet<>(walk.sourceHosts);
-    likelyHosts.addAll(ChangeStatusPoller.listPlacedHosts(context, walk.object));
+    int shard = context.clusterState.getShardMap().getShardOf(walk.object);
+    likelyHosts.addAll(ChangeStatusPoller.listPlacedHosts(context, shard));
     List<Integer> hosts =
         search.listNextHosts(context.clusterState.getRoster(), likelyHosts, !walk.checked, nowMs);
     if (hosts.isEmpty()) {

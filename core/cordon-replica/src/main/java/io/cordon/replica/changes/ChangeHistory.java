@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import java.util.List;
 import io.cordon.protocol.Downtimes;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Roster;
@@ -45,8 +46,8 @@ public final class ChangeHistory {
       new DomainLimiter(/* tokensPerSecond= */ 5, /* burstTokens= */ 10);
 
   /**
-   * @param activeCopies the host's members and candidates that download no state, by object
-   * @param isBehind whether a local copy of an object has yet to compute blocks that it can compute
+   * @param activeCopies the host's members and candidates that download no state, by shard
+   * @param isBehind whether a local copy has yet to compute blocks of an object that it can compute
    */
   public ChangeHistory(
       ReplicaContext context,
@@ -64,7 +65,7 @@ public final class ChangeHistory {
         .getMetrics()
         .registerGauge(
             "change_incomplete_objects",
-            "Objects whose earlier changes are still being checked or copied",
+            "Objects of the copies whose earlier changes are still being checked or copied",
             this::countIncompleteObjects);
   }
 
@@ -76,9 +77,9 @@ public final class ChangeHistory {
   }
 
   /** Takes what a copy or an endorser has computed. Either can be one of only two correct hosts. */
-  public void recordBlock(@Nullable EncodedBlock block) {
-    if (block != null && isEnabled()) {
-      store.addBlock(block, /* executed= */ true);
+  public void recordBlocks(int shard, List<EncodedBlock> blocks) {
+    if (isEnabled()) {
+      blocks.forEach(block -> store.addExecutedBlock(shard, block));
     }
   }
 
@@ -103,27 +104,27 @@ public final class ChangeHistory {
   }
 
   /** Returns the height up to which no block depends on a replay. */
-  public long getDurableHeight(int object) {
-    return store.getDurableHeight(object);
+  public long getDurableHeight(int shard) {
+    return store.getDurableHeight(shard);
   }
 
   /** Returns the fields of an active copy's status that describe its history. */
-  public ReplicaStatus getStatus(int object, ExecutionPipeline execution) {
+  public ReplicaStatus getStatus(int shard, ExecutionPipeline execution) {
     return isEnabled()
-        ? backfill.getStatus(object, execution)
+        ? backfill.getStatus(shard, execution)
         : ReplicaStatus.newBuilder()
-            .setShard(object)
+            .setShard(shard)
             .setChangeHistory(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE)
             .build();
   }
 
   /** Returns what a host that has started waits for, or an empty string. Poll it. */
   public String findRebuildReason(boolean isDiskLost) {
-    BitSet objects = poller.findAwaitedObjects(getStatuses(), isDiskLost);
-    return objects.isEmpty()
+    BitSet shards = poller.findAwaitedShards(getStatuses(), isDiskLost);
+    return shards.isEmpty()
         ? ""
-        : "the change history of %d objects, such as object %d, is being checked or copied"
-            .formatted(objects.cardinality(), objects.nextSetBit(0));
+        : "the change history of %d shards, such as shard %d, is being checked or copied"
+            .formatted(shards.cardinality(), shards.nextSetBit(0));
   }
 
   /**
@@ -165,18 +166,21 @@ public final class ChangeHistory {
 
   private Map<Integer, ReplicaStatus> getStatuses() {
     Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
-    activeCopies.get().forEach((object, copy) -> statuses.put(object, getStatus(object, copy)));
+    activeCopies.get().forEach((shard, copy) -> statuses.put(shard, getStatus(shard, copy)));
     return statuses;
   }
 
   private long countIncompleteObjects() {
     return getStatuses().values().stream()
         .filter(copy -> copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING)
-        .count();
+        .mapToLong(
+            copy -> context.clusterState.getShardMap().getObjects(copy.getShard()).getObjectCount())
+        .sum();
   }
 
   private void readPath(long source, ChangePath path, Consumer<Optional<ChangeBlocks>> callback) {
-    boolean behind = isBehind.test(path.getObject());
+    boolean behind =
+        context.cluster.isKnownObject(path.getObject()) && isBehind.test(path.getObject());
     store.readPath(
         source,
         path,
@@ -188,7 +192,7 @@ public final class ChangeHistory {
     if (!context.clusterState.isInitialized()
         || !context.cluster.isKnownObject(path.getObject())
         || path.getDigest().size() != Digests.DIGEST_BYTES
-        || !Views.isPlacedOn(context.clusterState.getGroup(path.getObject()), host)) {
+        || !Views.isPlacedOn(context.clusterState.getGroup(context.clusterState.getShardMap().getShardOf(path.getObject())), host)) {
       return;
     }
     Roster roster = context.clusterState.getRoster();

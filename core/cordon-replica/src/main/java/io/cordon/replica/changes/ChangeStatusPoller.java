@@ -30,7 +30,7 @@ final class ChangeStatusPoller {
   private static final int MAX_OPEN_REQUESTS = 32;
 
   /**
-   * A holder is ignored for an object after this many requests for its missing report. A report
+   * A holder is ignored for a shard after this many requests for its missing report. A report
    * does not reset the count, or hostile holders could omit theirs in turn for ever.
    */
   private static final int MAX_UNANSWERED_REQUESTS = 4;
@@ -39,21 +39,21 @@ final class ChangeStatusPoller {
   private static final long MAX_STATUS_AGE_MS = 5_000;
 
   private static final class Peer {
-    final Map<Integer, ReplicaStatus> copiesByObject = new HashMap<>();
+    final Map<Integer, ReplicaStatus> copiesByShard = new HashMap<>();
 
-    /** The objects whose reports have been missing since the last request or reply. */
-    final BitSet unreportedObjects = new BitSet();
+    /** The shards whose reports have been missing since the last request or reply. */
+    final BitSet unreportedShards = new BitSet();
 
-    /** The requests that were sent while the object's report was missing. */
-    final Map<Integer, Integer> requestCountsByObject = new HashMap<>();
+    /** The requests that were sent while the shard's report was missing. */
+    final Map<Integer, Integer> requestCountsByShard = new HashMap<>();
 
     long nextRequestMs = Long.MIN_VALUE;
     boolean expectsReply;
     long replyTimeMs;
 
     /** A report of copying does not expire, because it can only prolong the wait. */
-    @Nullable ReplicaStatus findStatus(int object, long nowMs) {
-      return copiesByObject.get(object) instanceof ReplicaStatus copy
+    @Nullable ReplicaStatus findStatus(int shard, long nowMs) {
+      return copiesByShard.get(shard) instanceof ReplicaStatus copy
               && (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING
                   || nowMs - replyTimeMs <= MAX_STATUS_AGE_MS)
           ? copy
@@ -64,15 +64,15 @@ final class ChangeStatusPoller {
   private final ReplicaContext context;
   private final ChangeHistoryWait wait = ChangeHistoryWait.createForReadiness();
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
-  private final BitSet storedObjects = new BitSet();
+  private final BitSet storedShards = new BitSet();
 
   ChangeStatusPoller(ReplicaContext context) {
     this.context = context;
   }
 
-  /** Returns the hosts of the object's members and candidates. */
-  static List<Integer> listPlacedHosts(ReplicaContext context, int object) {
-    Group group = context.clusterState.getGroup(object);
+  /** Returns the hosts of the shard's members and candidates. */
+  static List<Integer> listPlacedHosts(ReplicaContext context, int shard) {
+    Group group = context.clusterState.getGroup(shard);
     return Stream.concat(
             group.getView().getMembersList().stream(), group.getCandidatesList().stream())
         .map(Member::getHost)
@@ -83,11 +83,11 @@ final class ChangeStatusPoller {
     if (peersByHost.get(host) instanceof Peer peer && peer.expectsReply) {
       peer.expectsReply = false;
       peer.replyTimeMs = context.getNowMs();
-      peer.copiesByObject.clear();
-      peer.unreportedObjects.clear();
+      peer.copiesByShard.clear();
+      peer.unreportedShards.clear();
       status.getCopiesList().stream()
-          .limit(context.cluster.getObjectCount())
-          .forEach(copy -> peer.copiesByObject.put(copy.getShard(), trimStatus(copy)));
+          .limit(context.clusterState.getShardCount())
+          .forEach(copy -> peer.copiesByShard.put(copy.getShard(), trimStatus(copy)));
     }
   }
 
@@ -99,28 +99,28 @@ final class ChangeStatusPoller {
   }
 
   /**
-   * Returns the objects to wait for, and asks their holders. Those can be all objects, because a
+   * Returns the shards to wait for, and asks their holders. Those can be all shards, because a
    * disk can be old, or lost before an earlier start. After a lost disk, the host completes its own
-   * copies in any case. At its first start, it waits only for objects that it is copying.
+   * copies in any case. At its first start, it waits only for shards that it is copying.
    */
-  BitSet findAwaitedObjects(Map<Integer, ReplicaStatus> localCopiesByObject, boolean isDiskLost) {
+  BitSet findAwaitedShards(Map<Integer, ReplicaStatus> localCopiesByShard, boolean isDiskLost) {
     boolean mayHaveLostCopies =
         isDiskLost || context.environment.getLogStorage().getOrigin() != Storage.Origin.FIRST_START;
-    BitSet awaitedObjects = new BitSet();
+    BitSet awaitedShards = new BitSet();
     BitSet awaitedHosts = new BitSet();
-    for (int object = 0; object < context.cluster.getObjectCount(); object++) {
+    for (int shard = 0; shard < context.clusterState.getShardCount(); shard++) {
       ReplicaStatus local =
-          localCopiesByObject.getOrDefault(object, ReplicaStatus.getDefaultInstance());
+          localCopiesByShard.getOrDefault(shard, ReplicaStatus.getDefaultInstance());
       boolean isCopying =
           local.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING;
       if (isCopying && isDiskLost) {
-        awaitedObjects.set(object);
-      } else if ((isCopying || mayHaveLostCopies) && !storedObjects.get(object)) {
-        if (isStored(object, local)) {
-          storedObjects.set(object);
+        awaitedShards.set(shard);
+      } else if ((isCopying || mayHaveLostCopies) && !storedShards.get(shard)) {
+        if (isStored(shard, local)) {
+          storedShards.set(shard);
         } else {
-          awaitedObjects.set(object);
-          listPlacedHosts(context, object).forEach(awaitedHosts::set);
+          awaitedShards.set(shard);
+          listPlacedHosts(context, shard).forEach(awaitedHosts::set);
         }
       }
     }
@@ -131,7 +131,7 @@ final class ChangeStatusPoller {
         .sorted(Comparator.comparingLong(host -> getPeer(host).nextRequestMs))
         .limit(MAX_OPEN_REQUESTS - countOpenRequests())
         .forEach(this::sendRequest);
-    return awaitedObjects;
+    return awaitedShards;
   }
 
   private long countOpenRequests() {
@@ -140,31 +140,31 @@ final class ChangeStatusPoller {
         .count();
   }
 
-  private boolean isStored(int object, ReplicaStatus local) {
+  private boolean isStored(int shard, ReplicaStatus local) {
     Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, local));
     boolean lacksAnswer = false;
-    for (int host : listPlacedHosts(context, object)) {
+    for (int host : listPlacedHosts(context, shard)) {
       Peer peer = getPeer(host);
-      if (peer.findStatus(object, context.getNowMs()) instanceof ReplicaStatus copy) {
+      if (peer.findStatus(shard, context.getNowMs()) instanceof ReplicaStatus copy) {
         copiesByHost.put(host, copy);
       } else if (host != context.localHost) {
-        peer.unreportedObjects.set(object);
+        peer.unreportedShards.set(shard);
         lacksAnswer |=
-            peer.requestCountsByObject.getOrDefault(object, 0) <= MAX_UNANSWERED_REQUESTS;
+            peer.requestCountsByShard.getOrDefault(shard, 0) <= MAX_UNANSWERED_REQUESTS;
       }
     }
     Roster roster = context.clusterState.getRoster();
-    return context.clusterState.getHead(object).getHeight() == 0
+    return context.clusterState.getHead(shard).getHeight() == 0
         || (lacksAnswer
             ? ChangeHistoryWait.hasEnoughCopies(roster, copiesByHost)
-            : wait.listAwaitedHosts(roster, object, copiesByHost, context.getNowMs()).isEmpty());
+            : wait.listAwaitedHosts(roster, shard, copiesByHost, context.getNowMs()).isEmpty());
   }
 
   private void sendRequest(int host) {
     Peer peer = getPeer(host);
-    peer.unreportedObjects.stream()
-        .forEach(object -> peer.requestCountsByObject.merge(object, 1, Integer::sum));
-    peer.unreportedObjects.clear();
+    peer.unreportedShards.stream()
+        .forEach(shard -> peer.requestCountsByShard.merge(shard, 1, Integer::sum));
+    peer.unreportedShards.clear();
     peer.nextRequestMs = context.getNowMs() + REQUEST_INTERVAL_MS;
     peer.expectsReply = true;
     context.outbox.sendTransfer(host, TransferMessage.newBuilder().setRequestsChangeStatus(true));

@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
@@ -33,7 +34,7 @@ final class ChangeStore {
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
   private static final int MAX_READS_PER_SOURCE = 64;
 
-  private record Height(int object, long height) {}
+  private record Height(int shard, long height) {}
 
   private record ChainCheck(Optional<ChangeBlock> block, long evictionTimeMs) {}
 
@@ -90,15 +91,22 @@ final class ChangeStore {
         });
   }
 
-  /** Returns the log time up to which this host need keep no change. */
-  long getExpiryTimeMs() {
-    return Math.max(
-        usage.evictionTimeMs(),
-        logTimeMs.getAsLong() - environment.getChangeDisk().getRetentionMs());
+  long getRetentionMs() {
+    return environment.getChangeDisk().getRetentionMs();
   }
 
-  void addBlock(EncodedBlock block, boolean executed) {
-    collecting.addBlock(block, executed);
+  /** Returns the log time up to which this host need keep no change. */
+  long getExpiryTimeMs() {
+    return Math.max(usage.evictionTimeMs(), logTimeMs.getAsLong() - getRetentionMs());
+  }
+
+  void addExecutedBlock(int shard, EncodedBlock block) {
+    collecting.addExecutedBlock(shard, block);
+    scheduleWrite();
+  }
+
+  void addCopiedBlock(EncodedBlock block) {
+    collecting.addBlock(block, /* executed= */ false);
     scheduleWrite();
   }
 
@@ -118,26 +126,31 @@ final class ChangeStore {
         && collecting.getByteCount() < EARLY_WRITE_BYTES;
   }
 
-  /** Returns whether a block of {@code object} that no replay computes is only in memory. */
-  boolean hasUnwrittenCopy(int object) {
-    return collecting.hasCopiedBlock(object) || writing.hasCopiedBlock(object);
+  /** Returns whether the copied blocks, and the executed ones up to {@code height}, are durable. */
+  boolean areBlocksDurable(ObjectSet objects, long height) {
+    return !writeFailed
+        && !collecting.hasBlockOf(objects, height)
+        && !writing.hasBlockOf(objects, height);
   }
 
-  /** Returns the height up to which the object's blocks need no replay. */
-  long getDurableHeight(int object) {
-    return Math.min(collecting.getFirstHeight(object), writing.getFirstHeight(object)) - 1;
+  /**
+   * Returns the height up to which the blocks that {@code shard} has executed need no replay. They
+   * include those of objects that a split has since moved, because only this shard replays them.
+   */
+  long getDurableHeight(int shard) {
+    return Math.min(collecting.getFirstHeight(shard), writing.getFirstHeight(shard)) - 1;
   }
 
   /**
    * Writes at once, and runs {@code callback} when the durable height has reached {@code height}.
    * It replaces a callback that waits for the same height.
    */
-  void syncBlocks(int object, long height, Runnable callback) {
-    if (getDurableHeight(object) >= height) {
+  void syncBlocks(int shard, long height, Runnable callback) {
+    if (getDurableHeight(shard) >= height) {
       callback.run();
       return;
     }
-    waitingSyncs.put(new Height(object, height), callback);
+    waitingSyncs.put(new Height(shard, height), callback);
     if (!writeFailed) {
       startWrite();
     }
@@ -243,7 +256,7 @@ final class ChangeStore {
     writeFailed = failed;
     Map<Height, Runnable> syncs = new LinkedHashMap<>(waitingSyncs);
     waitingSyncs.clear();
-    syncs.forEach((key, callback) -> syncBlocks(key.object, key.height, callback));
+    syncs.forEach((key, callback) -> syncBlocks(key.shard, key.height, callback));
     scheduleWrite();
   }
 

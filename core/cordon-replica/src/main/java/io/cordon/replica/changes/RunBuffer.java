@@ -1,5 +1,7 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.ObjectSet;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -24,7 +26,14 @@ final class RunBuffer {
 
   private final Map<Integer, ObjectRuns> executedRunsByObject = new TreeMap<>();
   private final Map<Integer, ObjectRuns> copiedRunsByObject = new TreeMap<>();
+  private final Map<Integer, Long> firstHeightsByShard = new HashMap<>();
   private long byteCount;
+
+  /** {@code shard} is the one whose replay computes the block again. */
+  void addExecutedBlock(int shard, EncodedBlock encoded) {
+    firstHeightsByShard.merge(shard, encoded.block().getHeight(), Math::min);
+    addBlock(encoded, /* executed= */ true);
+  }
 
   void addBlock(EncodedBlock encoded, boolean executed) {
     ChangeBlock block = encoded.block();
@@ -49,15 +58,17 @@ final class RunBuffer {
     return byteCount;
   }
 
-  /** Returns the lowest height of the object's executed blocks, or {@link Long#MAX_VALUE}. */
-  long getFirstHeight(int object) {
-    return executedRunsByObject.get(object) instanceof ObjectRuns entry
-        ? entry.firstHeight
-        : Long.MAX_VALUE;
+  /** Returns the lowest height of the blocks that the shard has executed, or the largest long. */
+  long getFirstHeight(int shard) {
+    return firstHeightsByShard.getOrDefault(shard, Long.MAX_VALUE);
   }
 
-  boolean hasCopiedBlock(int object) {
-    return copiedRunsByObject.containsKey(object);
+  /** Returns whether one of {@code objects} has a copied block, or one up to {@code maxHeight}. */
+  boolean hasBlockOf(ObjectSet objects, long maxHeight) {
+    return copiedRunsByObject.keySet().stream().anyMatch(objects::contains)
+        || executedRunsByObject.entrySet().stream()
+            .anyMatch(
+                runs -> runs.getValue().firstHeight <= maxHeight && objects.contains(runs.getKey()));
   }
 
   Stream<ChangeRun> streamRuns(int object) {

@@ -253,7 +253,7 @@ class ChangeStoreTest {
       chain
           .getBlocks()
           .subList(1_400 - 200 * index, 1_600 - 200 * index)
-          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+          .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
       writeBlocks(chain, 1_600 + index, 1_601 + index);
     }
     int sequence = 1_608;
@@ -321,7 +321,7 @@ class ChangeStoreTest {
       later
           .getBlocks()
           .subList(9_980 - copiedCount, 10_000 - copiedCount)
-          .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+          .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
       copyBlocks(4_980 - copiedCount, 5_000 - copiedCount);
       if (store.getExpiryTimeMs() > 0) {
         break;
@@ -344,7 +344,7 @@ class ChangeStoreTest {
         arrived
             .getBlocks()
             .subList(end - 20, end)
-            .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+            .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
         cluster.runForMs(1_100);
       }
       cluster.runForMs(11_000);
@@ -413,7 +413,7 @@ class ChangeStoreTest {
     source
         .getBlocks()
         .subList(afterSequence, lastSequence)
-        .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ true));
+        .forEach(block -> store.addExecutedBlock(block.getObject(), new EncodedBlock(block)));
     logTimeMs = Math.max(logTimeMs, 10L * lastSequence);
   }
 
@@ -421,7 +421,7 @@ class ChangeStoreTest {
     chain
         .getBlocks()
         .subList(afterSequence, lastSequence)
-        .forEach(block -> store.addBlock(new EncodedBlock(block), /* executed= */ false));
+        .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
     cluster.runForMs(1_100);
   }
 
