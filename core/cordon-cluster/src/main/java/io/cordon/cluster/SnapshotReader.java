@@ -1,5 +1,7 @@
 package io.cordon.cluster;
 
+import io.cordon.protocol.Views;
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.StateRecord;
@@ -26,6 +28,16 @@ public final class SnapshotReader {
   /** The caller has compared the digest of {@code state} with a commit certificate. */
   public SnapshotReader(ByteString state) {
     record = Messages.parseTrusted(StateRecord.parser(), state);
+  }
+
+  /** Returns the shard that has {@code object}, which must exist. */
+  public int findShard(int object) {
+    return getView(0).getObjectRangesCount() == 0
+        ? object
+        : IntStream.range(0, record.getGroupsCount())
+            .filter(shard -> Views.getObjects(getView(shard)).contains(object))
+            .findFirst()
+            .orElseThrow();
   }
 
   /** Returns the shard's newest checkpoint that no member can still dispute. */

@@ -90,7 +90,7 @@ final class DataQueries {
     } else if (request.hasOfferedShard()) {
       replier.accept(
           ManagerMessage.newBuilder()
-              .setStateOffers(replicas.listStateOffers(request.getOfferedShard())));
+              .setStateOffers(replicas.listStateOffers(request.getOfferedShard(), request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
           proofs.findStateProof(query.getKnownEpoch()) instanceof StateProof proof

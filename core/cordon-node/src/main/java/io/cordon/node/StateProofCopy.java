@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a certified cluster state on a host that is no standby. A backup takes the clients, the
  * keys and the service from it, so the host's copies can be saved if no standby of their history
- * survives. It is renewed after each start, epoch and operator change, and otherwise hourly.
+ * survives. It is renewed after each start, epoch, operator change and split, and otherwise hourly.
  */
 final class StateProofCopy {
   private static final StorageKey KEY = new StorageKey(Table.STATE_PROOF, 0, 0);
   private static final long MAX_AGE_MS = TimeUnit.HOURS.toMillis(1);
 
-  private record Version(long epoch, long operatorSequence) {}
+  private record Version(long epoch, long operatorSequence, int shardCount) {}
 
   private final Environment environment;
   private final LocalClusterState clusterState;
@@ -56,7 +56,8 @@ final class StateProofCopy {
     Version latest =
         new Version(
             clusterState.getRoster().getEpoch(),
-            clusterState.getGlobalState().getOperatorSequence());
+            clusterState.getGlobalState().getOperatorSequence(),
+            clusterState.getShardCount());
     if (!latest.equals(version) || clusterState.getLogTimeMs() - minCommitTimeMs > MAX_AGE_MS) {
       version = latest;
       minCommitIndex = clusterState.getCommitIndex();

@@ -1,5 +1,8 @@
 package io.cordon.replica;
 
+import io.cordon.execution.StateReadException;
+import io.cordon.replica.store.OrderLog;
+import io.cordon.protocol.ObjectSet;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.proto.BackupChunk;
@@ -38,10 +41,11 @@ final class LocalStates {
     this.replicas = replicas;
   }
 
-  StateOffers listOffers(int shard) {
-
+  StateOffers listOffers(int shard, int object) {
+    List<Replica> copies =
+        listCopies(shard).stream().filter(copy -> hasObject(copy, shard, object)).toList();
     List<StateOffer> offers = new ArrayList<>();
-    for (Replica copy : replicas.getCopies(shard)) {
+    for (Replica copy : copies) {
       collectStates(copy)
           .forEach(
               (height, state) ->
@@ -54,8 +58,8 @@ final class LocalStates {
     offers.sort(Comparator.comparingLong(StateOffer::getHeight).reversed());
     return StateOffers.newBuilder()
         .addAllOffers(offers.stream().distinct().limit(MAX_OFFERS).toList())
-        .setLoading(replicas.getCopies(shard).stream().anyMatch(LocalStates::isLoading))
-        .setBlockedCopyHeight(getBlockedCopyHeight(shard))
+        .setLoading(copies.stream().anyMatch(LocalStates::isLoading))
+        .setBlockedCopyHeight(getBlockedCopyHeight(copies))
         .build();
   }
 
@@ -63,18 +67,57 @@ final class LocalStates {
    * Passes the chunk to {@code callback}, or returns false if the host does not offer its state.
    */
   boolean exportChunk(int client, BackupChunk chunk, Consumer<ByteString> callback) {
-    ObjectState state = findState(client, chunk);
-    if (state == null || chunk.getIndex() < 0 || chunk.getIndex() >= state.getChunkCount()) {
+    if (!(createPin(client, chunk) instanceof Pin pin) || !isInRange(pin.state(), chunk)) {
       return false;
     }
-
-    Pin pin = new Pin(chunk.getShard(), chunk.getHeight(), state, context.getNowMs() + PIN_IDLE_MS);
     if (pinsByClient.put(client, pin) == null) {
       expirePin(client);
     }
-    context.exportQueue.addJob(
-        -1 - client, () -> TransferServer.tryExportChunk(state, chunk.getIndex()), callback);
+    context.exportQueue.addJob(-1 - client, () -> tryExportChunk(pin.state(), chunk), callback);
     return true;
+  }
+
+  /** No object has more chunks than its shard. */
+  private static boolean isInRange(ObjectState state, BackupChunk chunk) {
+    return chunk.getIndex() >= 0 && chunk.getIndex() < state.getChunkCount();
+  }
+
+  /** Returns no bytes, which are a refusal, if the part does not exist or cannot be read. */
+  static ByteString tryExportChunk(ObjectState shardState, BackupChunk chunk) {
+    try {
+      if (chunk.getDirectory()) {
+        return shardState.exportDirectory();
+      }
+      ObjectState state =
+          chunk.hasObject() ? shardState.getObjectState(chunk.getObject()) : shardState;
+      return isInRange(state, chunk) ? state.exportChunk(chunk.getIndex()) : ByteString.EMPTY;
+    } catch (StateReadException _) {
+      return ByteString.EMPTY;
+    }
+  }
+
+  /** After a split, the client and this host can disagree about the shard that has a state. */
+  private List<Replica> listCopies(int shard) {
+    return context.cluster.hasObjectDirectories()
+        ? replicas.listCopies()
+        : replicas.getCopies(shard);
+  }
+
+  /**
+   * Returns whether all states of the copy have {@code object}. A state that has dropped it would
+   * pass for one in which it is empty. Shards only lose objects, so the newest set decides.
+   */
+  private boolean hasObject(Replica copy, int requestedShard, int object) {
+    int shard = copy.role.getShard();
+    if (!context.cluster.hasObjectDirectories()) {
+      return true;
+    } else if (copy.order.findPosition(copy.order.getLastHeight())
+        instanceof OrderLog.Position last) {
+      return ObjectSet.decodeRanges(shard, last.entry.getObjectRangesList()).contains(object);
+    }
+    return context.clusterState.isInitialized() && context.clusterState.isKnownShard(shard)
+        ? context.clusterState.getShardMap().getObjects(shard).contains(object)
+        : shard == requestedShard;
   }
 
   /** Keeps the pinned states readable until a later tick. */
@@ -93,8 +136,8 @@ final class LocalStates {
             && (!copy.execution.hasState() || copy.execution.isReplaying()));
   }
 
-  private long getBlockedCopyHeight(int shard) {
-    return replicas.getCopies(shard).stream()
+  private static long getBlockedCopyHeight(List<Replica> copies) {
+    return copies.stream()
         .filter(copy -> copy.execution.isFaulted() || copy.execution.getBlockedMs() > 0)
         .filter(copy -> !collectStates(copy).isEmpty())
         .mapToLong(RetirementPolicy::getLastStoredHeight)
@@ -102,14 +145,15 @@ final class LocalStates {
         .orElse(0);
   }
 
-  private @Nullable ObjectState findState(int client, BackupChunk chunk) {
+  private @Nullable Pin createPin(int client, BackupChunk chunk) {
+    long expiryMs = context.getNowMs() + PIN_IDLE_MS;
     if (pinsByClient.get(client) instanceof Pin pin && pin.state().hasRoot(chunk.getStateRoot())) {
-      return pin.state();
+      return new Pin(pin.shard(), pin.height(), pin.state(), expiryMs);
     }
-    for (Replica copy : replicas.getCopies(chunk.getShard())) {
+    for (Replica copy : listCopies(chunk.getShard())) {
       if (collectStates(copy).get(chunk.getHeight()) instanceof ObjectState state
           && state.hasRoot(chunk.getStateRoot())) {
-        return state;
+        return new Pin(copy.role.getShard(), chunk.getHeight(), state, expiryMs);
       }
     }
     return null;

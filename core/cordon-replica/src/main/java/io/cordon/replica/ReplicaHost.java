@@ -333,8 +333,8 @@ public final class ReplicaHost {
     return replicas.changes.findRebuildReason(replicas.isDiskLost());
   }
 
-  public StateOffers listStateOffers(int shard) {
-    return localStates.listOffers(shard);
+  public StateOffers listStateOffers(int shard, int object) {
+    return localStates.listOffers(shard, object);
   }
 
   public RequestSummary createRequestSummary() {

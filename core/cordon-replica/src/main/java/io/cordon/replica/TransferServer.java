@@ -124,7 +124,7 @@ final class TransferServer {
           && chunk.getIndex() >= 0
           && chunk.getIndex() < state.getChunkCount()) {
         context.exportQueue.addJob(
-            requester, () -> tryExportChunk(state, chunk.getIndex()), callback);
+            requester, () -> LocalStates.tryExportChunk(state, chunk), callback);
         return true;
       }
     }

@@ -112,6 +112,9 @@ public record BackupDirectory(
       DurableFiles.writePrivateFile(
           getUncertifiedFile(backup.object()), uncertified.encodeJson(backup.object()));
     }
+    if (backup.directory() instanceof DirectoryProof objectDirectory) {
+      proofs.writeDirectory(objectDirectory);
+    }
     proofs.writeProof(backup.object(), backup.snapshot());
   }
 
@@ -161,10 +164,15 @@ public record BackupDirectory(
   ObjectBackup readObject(int object, StateFile.ChunkConsumer consumer) throws IOException {
     CertifiedSnapshot snapshot = readSnapshot(object);
     UncertifiedState uncertified = readUncertifiedState(object);
-    ByteString root =
+    ByteString shardRoot =
         uncertified != null
             ? uncertified.root()
-            : snapshot.reader().getSettledCheckpoint(object).getStateRoot();
+            : snapshot.getSettledCheckpoint(object).getStateRoot();
+    DirectoryProof objectDirectory =
+        DirectoryProof.isRequired(snapshot.getView(object), shardRoot)
+            ? proofs.readDirectory(shardRoot, object)
+            : null;
+    ByteString root = objectDirectory != null ? objectDirectory.getObjectRoot(object) : shardRoot;
     Path file = requireFile(decryption.resolvePath(StateFile.getPath(directory, object)), object);
     AtomicLong byteCount = new AtomicLong();
     StateFile.readChunks(
@@ -180,14 +188,15 @@ public record BackupDirectory(
         snapshot,
         root.isEmpty() ? ObjectState.EMPTY.getRoot() : root,
         byteCount.get(),
-        uncertified);
+        uncertified,
+        objectDirectory);
   }
 
   /** Returns the height of the saved state, without reading that state. */
   long readHeight(int object) throws IOException {
     return readUncertifiedState(object) instanceof UncertifiedState state
         ? state.height()
-        : readSnapshot(object).reader().getSettledCheckpoint(object).getHeight();
+        : readSnapshot(object).getSettledCheckpoint(object).getHeight();
   }
 
   private @Nullable UncertifiedState readUncertifiedState(int object) throws IOException {

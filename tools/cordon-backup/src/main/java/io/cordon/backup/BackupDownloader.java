@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.proto.View;
+import io.cordon.backup.StateFetcher.SavedState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -43,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupDownloader {
   static final long RETRY_INTERVAL_MS = 200;
-  private static final int PARALLEL_CHUNK_COUNT = 4;
 
   /**
    * The options of one backup.
@@ -59,10 +60,9 @@ public final class BackupDownloader {
     void writeState(int object, DurableFiles.ContentWriter content) throws IOException;
   }
 
-  private record Chunk(ObjectState partialState, ByteString encoding) {}
 
   private final BackupHosts hosts;
-  private final StateSink sink;
+  private final StateFetcher fetcher;
   private final Options options;
   private final Consumer<String> progress;
   private final HedgedCalls calls;
@@ -73,11 +73,11 @@ public final class BackupDownloader {
 
   public BackupDownloader(
       BackupHosts hosts, Options options, StateSink sink, Consumer<String> progress) {
-    this.sink = sink;
     this.hosts = hosts;
     this.options = options;
     this.progress = progress;
     calls = new HedgedCalls(hosts::getReceivedBytes);
+    fetcher = new StateFetcher(hosts, calls, sink);
   }
 
   /**
@@ -128,7 +128,7 @@ public final class BackupDownloader {
   private @Nullable ObjectBackup tryPreviousSnapshot(int object) throws InterruptedException {
     if (newestSnapshot == null
         || !options.sourceNames().isEmpty()
-        || newestSnapshot.reader().getSettledCheckpoint(object).getHeight()
+        || newestSnapshot.getSettledCheckpoint(object).getHeight()
             < hosts.getOrderedHeight(object)) {
       return null;
     }
@@ -141,17 +141,19 @@ public final class BackupDownloader {
 
   private ObjectBackup downloadSettledState(CertifiedSnapshot snapshot, int object)
       throws IOException, InterruptedException {
-    List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(object));
-    Collections.shuffle(sources.subList(0, snapshot.reader().getView(object).getMembersCount()));
-    ObjectState state = downloadFromAnyHost(sources, object, getSettledState(snapshot, object));
-    return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), null);
+    View view = snapshot.getView(object);
+    List<Integer> sources = new ArrayList<>(snapshot.reader().listGroupHosts(view.getShard()));
+    Collections.shuffle(sources.subList(0, view.getMembersCount()));
+    SavedState state = fetcher.saveObject(sources, view, object, getSettledState(snapshot, object));
+    return new ObjectBackup(
+        object, snapshot, state.root(), state.byteCount(), null, state.directory());
   }
 
   private CertifiedSnapshot fetchSnapshot(int object) throws IOException, InterruptedException {
     CertifiedSnapshot snapshot =
         keepNewestSnapshot(
             calls.callUntilSuccess(hosts.shuffleStandbys(), hosts::fetchSnapshot).getValue());
-    long height = snapshot.reader().getSettledCheckpoint(object).getHeight();
+    long height = snapshot.getSettledCheckpoint(object).getHeight();
     if (!options.allowsStale() && height < hosts.getOrderedHeight(object)) {
       throw new IOException(
           "its settled checkpoint is at height %d, expected at least %d; --allow-stale accepts it"
@@ -193,13 +195,14 @@ public final class BackupDownloader {
       throws IOException, InterruptedException {
     Roster roster = new Roster(snapshot.reader().getMembership());
     StateOffer settled = getSettledState(snapshot, object);
-    Map<Integer, StateOffers> offersByHost = awaitOffers(roster, object, settled);
+    View view = snapshot.getView(object);
+    Map<Integer, StateOffers> offersByHost = awaitOffers(roster, view, object, settled);
     List<RankedOffer> offers =
         OfferRanking.rankOffers(
             offersByHost,
             settled,
             /* trustsHosts= */ !options.sourceNames().isEmpty(),
-            snapshot.reader().listGroupHosts(object),
+            snapshot.reader().listGroupHosts(view.getShard()),
             roster);
     if (offers.isEmpty()) {
       throw new IOException("no host that answered has a copy; " + reason);
@@ -233,9 +236,9 @@ public final class BackupDownloader {
               best.hosts().stream().map(host -> roster.getHost(host).getName()).toList(),
               hosts.getOrderedHeight(object));
     }
-    ObjectState state = downloadFromAnyHost(best.hosts(), object, best.offer());
+    SavedState state = fetcher.saveObject(best.hosts(), view, object, best.offer());
     reportBlockedCopies(roster, object, best.offer().getHeight(), offersByHost);
-    return new ObjectBackup(object, snapshot, state.getRoot(), state.getByteCount(), uncertified);
+    return new ObjectBackup(object, snapshot, state.root(), state.byteCount(), uncertified, state.directory());
   }
 
   /** A fault can be permanent on every host, so the state before it is still saved. */
@@ -259,11 +262,11 @@ public final class BackupDownloader {
    * Waits for hosts that load a copy. Only a named source can fail the object by that, because a
    * compromised host can claim to load forever.
    */
-  private Map<Integer, StateOffers> awaitOffers(Roster roster, int object, StateOffer settled)
+  private Map<Integer, StateOffers> awaitOffers(Roster roster, View view, int object, StateOffer settled)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     while (true) {
-      Map<Integer, StateOffers> offersByHost = fetchOffers(roster, object);
+      Map<Integer, StateOffers> offersByHost = fetchOffers(roster, view.getShard(), object);
       List<String> loadingNames =
           offersByHost.entrySet().stream()
               .filter(entry -> entry.getValue().getLoading())
@@ -292,10 +295,10 @@ public final class BackupDownloader {
   }
 
   /** Every named source must answer, because any of them may have the newest state. */
-  private Map<Integer, StateOffers> fetchOffers(Roster roster, int object)
+  private Map<Integer, StateOffers> fetchOffers(Roster roster, int shard, int object)
       throws IOException, InterruptedException {
     Map<Integer, StateOffers> offersByHost =
-        calls.callAllHosts(listSourceHosts(roster), host -> hosts.fetchStateOffers(host, object));
+        calls.callAllHosts(listSourceHosts(roster), host -> hosts.fetchStateOffers(host, shard, object));
     Set<String> silentNames = new TreeSet<>(options.sourceNames());
     offersByHost.keySet().forEach(host -> silentNames.remove(roster.getHost(host).getName()));
     if (!silentNames.isEmpty()) {
@@ -333,96 +336,11 @@ public final class BackupDownloader {
   }
 
   private static StateOffer getSettledState(CertifiedSnapshot snapshot, int object) {
-    Checkpoint checkpoint = snapshot.reader().getSettledCheckpoint(object);
+    Checkpoint checkpoint = snapshot.getSettledCheckpoint(object);
     return StateOffer.newBuilder()
         .setHeight(checkpoint.getHeight())
         .setStateRoot(checkpoint.getStateRoot())
         .build();
-  }
-
-  /** Writes the state to the sink, and returns a part of it. */
-  private ObjectState downloadFromAnyHost(List<Integer> sources, int object, StateOffer state)
-      throws IOException, InterruptedException {
-    if (ObjectState.EMPTY.hasRoot(state.getStateRoot())) {
-      writeChunks(object, 1, ObjectState.EMPTY::exportChunk);
-      return ObjectState.EMPTY;
-    }
-    BackupChunk first =
-        BackupChunk.newBuilder()
-            .setShard(object)
-            .setHeight(state.getHeight())
-            .setStateRoot(state.getStateRoot())
-            .build();
-    List<Integer> remaining = new ArrayList<>(sources);
-    while (true) {
-      Map.Entry<Integer, Chunk> source =
-          calls.callUntilSuccess(remaining, host -> fetchChunk(host, first));
-      try {
-        return downloadState(source.getKey(), first, source.getValue());
-      } catch (IOException e) {
-        remaining.remove(source.getKey());
-        if (remaining.isEmpty()) {
-          throw new IOException(e.getMessage(), e);
-        }
-      }
-    }
-  }
-
-  private ObjectState downloadState(int host, BackupChunk first, Chunk firstChunk)
-      throws IOException {
-    int chunkCount = firstChunk.partialState().getChunkCount();
-    Deque<CompletableFuture<Chunk>> window =
-        new ArrayDeque<>(List.of(CompletableFuture.completedFuture(firstChunk)));
-    try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_CHUNK_COUNT)) {
-      try {
-        writeChunks(
-            first.getShard(),
-            chunkCount,
-            index -> {
-              while (window.size() < Math.min(2 * PARALLEL_CHUNK_COUNT, chunkCount - index)) {
-                window.add(
-                    startFetch(
-                        host, first.toBuilder().setIndex(index + window.size()).build(), executor));
-              }
-              return window.remove().join().encoding();
-            });
-      } catch (CompletionException e) {
-        throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
-      } finally {
-        executor.shutdownNow();
-      }
-    }
-    return firstChunk.partialState();
-  }
-
-  /** A local failure is unchecked, because no other source can help. */
-  private void writeChunks(int object, int chunkCount, IntFunction<ByteString> chunks) {
-    try {
-      sink.writeState(object, output -> StateFile.writeChunks(output, chunkCount, chunks));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write object " + object + ": " + e.getMessage(), e);
-    }
-  }
-
-  private CompletableFuture<Chunk> startFetch(
-      int host, BackupChunk chunk, ExecutorService executor) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return fetchChunk(host, chunk);
-          } catch (IOException | InvalidMessageException e) {
-            throw new CompletionException(e);
-          }
-        },
-        executor);
-  }
-
-  private Chunk fetchChunk(int host, BackupChunk chunk)
-      throws IOException, InvalidMessageException {
-    ByteString encoding = hosts.fetchChunk(host, chunk);
-    return new Chunk(
-        StateChunk.verifyChunk(chunk.getStateRoot(), chunk.getIndex(), encoding).getPartialState(),
-        encoding);
   }
 
   static boolean hasElapsed(long startNs, long durationMs) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The calls with which a backup reads a cluster. Implementations are thread-safe. */
 public interface BackupHosts {
-  /** Returns the object's certified ordered height when the backup started. */
+  /** Returns the certified ordered height of the object's shard when the backup started. */
   long getOrderedHeight(int object);
 
   List<Integer> shuffleStandbys();
@@ -22,5 +22,5 @@ public interface BackupHosts {
 
   ByteString fetchChunk(int host, BackupChunk chunk) throws IOException;
 
-  StateOffers fetchStateOffers(int host, int object) throws IOException;
+  StateOffers fetchStateOffers(int host, int shard, int object) throws IOException;
 }

@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.ShardMap;
+import java.util.Comparator;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.manager.StateFile;
@@ -44,7 +46,9 @@ public record BackupWriter(
                 encryption.writeFile(StateFile.getPath(outputDirectory, object), content),
             progress);
     List<Integer> failedObjects = new ArrayList<>();
-    for (int object : objects) {
+    // A host keeps one state for a backup, so the objects of a shard are saved consecutively.
+    ShardMap shards = client.getCluster().createInitialShardMap();
+    for (int object : objects.stream().sorted(Comparator.comparingInt(shards::getShardOf)).toList()) {
       ObjectBackup downloaded;
       try {
         downloaded = downloader.downloadObject(object);

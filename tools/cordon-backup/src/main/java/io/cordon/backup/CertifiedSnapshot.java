@@ -1,5 +1,7 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.View;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.manager.ServiceCatalog;
@@ -63,6 +65,16 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
     return proof.getCertificate().getStatement();
   }
 
+  /** Returns the view of the shard that has {@code object} in this state. */
+  public View getView(int object) {
+    return reader.getView(reader.findShard(object));
+  }
+
+  /** Returns the settled checkpoint of the shard that has {@code object} in this state. */
+  public Checkpoint getSettledCheckpoint(int object) {
+    return reader.getSettledCheckpoint(reader.findShard(object));
+  }
+
   /** Returns every client by id, revoked ones included, each with only its current key. */
   public NavigableMap<Integer, Client> listClients(Genesis genesis) {
     NavigableMap<Integer, Client> clients = new TreeMap<>();
@@ -86,7 +98,7 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         reader.getOperators(),
         reader.listFormerOperatorKeys(),
         reader.getConfig().getService(),
-        IntStream.range(0, genesis.getObjectsCount()).mapToObj(reader::getTargetCount).toList(),
+        IntStream.range(0, genesis.getObjectsCount()).map(reader::findShard).mapToObj(reader::getTargetCount).toList(),
         reader.listPendingExclusions());
   }
 

@@ -90,7 +90,7 @@ public final class ConnectedHosts implements BackupHosts {
     return new Start(
         state.getChain(),
         state.getStatement().getCommitIndex(),
-        object -> state.getHead(object).getHeight(),
+        object -> state.getHead(state.getShardMap().getShardOf(object)).getHeight(),
         List.of());
   }
 
@@ -125,7 +125,7 @@ public final class ConnectedHosts implements BackupHosts {
                     new Start(
                         known,
                         newest.getStatement().getCommitIndex(),
-                        object -> newest.reader().getSettledCheckpoint(object).getHeight(),
+                        object -> newest.getSettledCheckpoint(object).getHeight(),
                         sources));
       }
       Thread.sleep(BackupDownloader.RETRY_INTERVAL_MS);
@@ -170,7 +170,7 @@ public final class ConnectedHosts implements BackupHosts {
   }
 
   @Override
-  public StateOffers fetchStateOffers(int host, int object) throws IOException {
-    return calls.fetchStateOffers(host, key, object);
+  public StateOffers fetchStateOffers(int host, int shard, int object) throws IOException {
+    return calls.fetchStateOffers(host, key, shard, object);
   }
 }

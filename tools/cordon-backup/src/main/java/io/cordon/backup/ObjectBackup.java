@@ -6,15 +6,19 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes one object's saved state: at its settled checkpoint in {@code snapshot}, unless it is
+ * Describes one object's saved state: at its shard's settled checkpoint in {@code snapshot}, unless it is
  * {@code uncertified}.
+ *
+ * @param root the object's own root
+ * @param directory null if {@code root} is also the shard's root
  */
 public record ObjectBackup(
     int object,
     CertifiedSnapshot snapshot,
     ByteString root,
     long byteCount,
-    @Nullable UncertifiedState uncertified) {
+    @Nullable UncertifiedState uncertified,
+    @Nullable DirectoryProof directory) {
   public long getHeight() {
     return uncertified != null ? uncertified.height() : getSettledHeight();
   }
@@ -36,6 +40,6 @@ public record ObjectBackup(
   }
 
   private long getSettledHeight() {
-    return snapshot.reader().getSettledCheckpoint(object).getHeight();
+    return snapshot.getSettledCheckpoint(object).getHeight();
   }
 }

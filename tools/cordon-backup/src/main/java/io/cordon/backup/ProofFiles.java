@@ -1,5 +1,6 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.InvalidMessageException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs of one backup. An object's file names a shared {@code cluster-DIGEST.proof}, or, up to
- * 0.3.0, is the proof itself. The digest keeps the names of different backups distinct. It is
- * thread-safe.
+ * 0.3.0, is the proof itself. The digest keeps the names of different backups distinct. A
+ * {@link DirectoryProof} is named after its root. It is thread-safe.
  */
 public final class ProofFiles {
   private static final int NAME_DIGEST_BYTES = 16;
@@ -30,6 +31,7 @@ public final class ProofFiles {
   private final boolean allowsOldCertificates;
   private @Nullable SharedProof lastRead;
   private @Nullable SharedProof lastWritten;
+  private @Nullable DirectoryProof lastDirectory;
 
   ProofFiles(ClusterIdentity cluster, Path directory, boolean allowsOldCertificates) {
     decoder = new ProofDecoder(cluster);
@@ -72,6 +74,33 @@ public final class ProofFiles {
               name, decodeFile(sharedFile, BackupDirectory.readBoundedFile(sharedFile, object)));
     }
     return lastRead.snapshot();
+  }
+
+  synchronized void writeDirectory(DirectoryProof proof) throws IOException {
+    if (!proof.equals(lastDirectory)) {
+      DurableFiles.replacePrivateFile(
+          getDirectoryFile(proof.shardRoot()), proof.encoding()::writeTo);
+      lastDirectory = proof;
+    }
+  }
+
+  synchronized DirectoryProof readDirectory(ByteString shardRoot, int object) throws IOException {
+    if (lastDirectory == null || !lastDirectory.shardRoot().equals(shardRoot)) {
+      Path file = getDirectoryFile(shardRoot);
+      try {
+        lastDirectory =
+            DirectoryProof.verifyEncoding(
+                shardRoot, ByteString.copyFrom(BackupDirectory.readBoundedFile(file, object)));
+      } catch (InvalidMessageException e) {
+        throw new InvalidFileException(file, "is damaged: " + e.getMessage());
+      }
+    }
+    return lastDirectory;
+  }
+
+  /** It matches {@code cluster-*.proof}, with which operators copy the shared files. */
+  private Path getDirectoryFile(ByteString shardRoot) {
+    return directory.resolve("cluster-" + Digests.formatHex(shardRoot) + ".directory.proof");
   }
 
   private CertifiedSnapshot decodeFile(Path file, byte[] content) throws InvalidFileException {

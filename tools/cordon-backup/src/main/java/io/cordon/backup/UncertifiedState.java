@@ -12,7 +12,8 @@ import java.util.List;
  * A state for which only the claim of {@code hosts} vouches. A backup holds one if no host supplies
  * the settled checkpoint.
  *
- * @param orderedHeight the object's ordered height in the last certified cluster state
+ * @param root the root of the shard's state
+ * @param orderedHeight the shard's ordered height in the last certified cluster state
  */
 public record UncertifiedState(
     long height, ByteString root, List<String> hosts, long orderedHeight) {

@@ -322,7 +322,7 @@ class BackupDownloaderTest {
     }
 
     @Override
-    public StateOffers fetchStateOffers(int host, int object) throws IOException {
+    public StateOffers fetchStateOffers(int host, int shard, int object) throws IOException {
       StateOffers.Builder offers =
           StateOffers.newBuilder().setBlockedCopyHeight(host == 0 ? blockedCopyHeight : 0);
       if (host == 6 && loadingAnswerCount-- > 0) {
