@@ -240,6 +240,7 @@ public final class Node implements EventHandler {
             .setLogTimeMs(clusterState.getLogTimeMs())
             .setClockOffsetMs(clockMonitor.getOffsetMs())
             .setPromotionUnsafe(!replicas.findDiskShortage().isEmpty())
+            .setStateProofOutdated(proofCopy.isOutdated())
             .setDrainNonce(drain.getNonce())
             .setDiskUsedPercent(context.environment().getDiskUsedPercent())
             .setHeapUsedPercent(context.environment().getHeapUsedPercent())

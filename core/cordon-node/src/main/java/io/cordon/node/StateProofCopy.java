@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a certified cluster state on a host that is no standby. A backup takes the clients, the
+ * Keeps a certified cluster state on the host's disk. A backup takes the clients, the
  * keys and the service from it, so the host's copies can be saved if no standby of their history
  * survives. It is renewed after each start, epoch, operator change and split, and otherwise hourly.
  */
@@ -36,6 +36,7 @@ final class StateProofCopy {
 
   private long minCommitTimeMs;
   private boolean isCurrent;
+  private long durableCommitIndex = -1;
 
   StateProofCopy(
       Environment environment,
@@ -66,6 +67,11 @@ final class StateProofCopy {
     }
   }
 
+  /** Returns whether a power loss now could leave no copy of the latest version. */
+  boolean isOutdated() {
+    return !isCurrent || durableCommitIndex < minCommitIndex;
+  }
+
   /** Returns the answer of this standby to another host's request, or null. */
   @Nullable StateProof answerRequest(long requestedCommitIndex) {
     return standby.findStateProof(/* knownEpoch= */ Long.MAX_VALUE) instanceof StateProof proof
@@ -77,19 +83,18 @@ final class StateProofCopy {
   void onProof(StateProof proof) {
     if (isRenewalDue() && getStatement(proof).getCommitIndex() >= minCommitIndex) {
       environment.getSnapshotStorage().put(KEY, proof.toByteString());
-      environment.getSnapshotStorage().sync(() -> {});
+      long commitIndex = getStatement(proof).getCommitIndex();
+      environment.getSnapshotStorage().sync(() -> durableCommitIndex = commitIndex);
       isCurrent = true;
     }
   }
 
   /**
-   * Returns a standby's own latest proof, or else the copy, with the epochs after {@code
-   * knownEpoch}. A former standby has both, and returns the later one.
+   * Returns the later one of a standby's own proof and the copy, with the epochs after {@code knownEpoch}.
    */
   @Nullable StateProof findStateProof(long knownEpoch) {
     StateProof own = standby.findStateProof(knownEpoch);
-    if (standby.isListed()
-        || !(environment.getSnapshotStorage().get(KEY) instanceof ByteString stored)) {
+    if (!(environment.getSnapshotStorage().get(KEY) instanceof ByteString stored)) {
       return own;
     }
     StateProof copy = Messages.parseTrusted(StateProof.parser(), stored);
@@ -106,7 +111,12 @@ final class StateProofCopy {
   }
 
   private void requestIfOutdated() {
-    if (isRenewalDue()) {
+    if (!isRenewalDue()) {
+      return;
+    }
+    if (standby.isListed() && answerRequest(minCommitIndex) instanceof StateProof own) {
+      onProof(own);
+    } else {
       feed.sendToStandby(FeedMessage.newBuilder().setMinProofCommitIndex(minCommitIndex).build());
     }
   }
@@ -115,7 +125,6 @@ final class StateProofCopy {
   private boolean isRenewalDue() {
     return !isCurrent
         && feed.isHistoryConfirmed()
-        && !standby.isListed()
         && environment.getSnapshotStorage().isWritable();
   }
 

@@ -1,5 +1,6 @@
 package io.cordon.protocol;
 
+import java.util.function.IntPredicate;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ReplicaStatus;
 import java.time.Duration;
@@ -10,9 +11,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * One wait for the change history, by a host's readiness or by a command. An object's history is
+ * One wait for the change history, by a host's readiness or by a command. A shard's history is
  * stored if f + 2 domains report it complete, so that two correct ones have it, or if no holder is
- * copying it.
+ * copying it. A holder that awaits a source of a gap counts as copying.
  *
  * <p>A hostile holder can claim to copy for ever. So holders that report no progress count as
  * faulty, and the wait ignores those of up to f domains. They can be correct, so a command ignores
@@ -23,7 +24,7 @@ public final class ChangeHistoryWait {
 
   private static final long MAX_COPY_DURATION_MS = Duration.ofDays(1).toMillis();
 
-  private record Copy(int object, int host) {}
+  private record Copy(int shard, int host) {}
 
   private record Progress(long timeMs, long missingMs) {}
 
@@ -54,21 +55,30 @@ public final class ChangeHistoryWait {
     return countCompleteDomains(roster, copiesByHost) > roster.getMaxFaulty();
   }
 
+  /** Returns {@code copy} with only those sources of its gaps that the caller awaits. */
+  public static ReplicaStatus retainGapSources(ReplicaStatus copy, IntPredicate isAwaited) {
+    return copy.toBuilder()
+        .clearGapSourceHosts()
+        .addAllGapSourceHosts(
+            copy.getGapSourceHostsList().stream().filter(isAwaited::test).distinct().toList())
+        .build();
+  }
+
   /**
-   * Returns the hosts whose copying of {@code object}'s history has to be awaited.
+   * Returns the hosts whose copying of {@code shard}'s history has to be awaited.
    *
    * @param copiesByHost the untrusted reports of the hosts that stay
    * @param nowMs a monotonic time
    */
   public List<Integer> listAwaitedHosts(
-      Roster roster, int object, Map<Integer, ReplicaStatus> copiesByHost, long nowMs) {
+      Roster roster, int shard, Map<Integer, ReplicaStatus> copiesByHost, long nowMs) {
     startTimeMs = Math.min(startTimeMs, nowMs);
     List<Integer> copyingHosts =
         listHosts(roster, copiesByHost, ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING);
     boolean areAllLate = true;
     for (int host : copyingHosts) {
       long missingMs = Objects.requireNonNull(copiesByHost.get(host)).getMissingChangeMs();
-      areAllLate &= isLate(new Copy(object, host), missingMs, nowMs);
+      areAllLate &= isLate(new Copy(shard, host), missingMs, nowMs);
     }
     boolean hasFinishedHost =
         Stream.of(
@@ -98,11 +108,17 @@ public final class ChangeHistoryWait {
   private static List<Integer> listHosts(
       Roster roster, Map<Integer, ReplicaStatus> copiesByHost, ChangeHistoryState state) {
     return copiesByHost.entrySet().stream()
-        .filter(entry -> entry.getValue().getChangeHistory() == state)
+        .filter(entry -> getState(entry.getValue()) == state)
         .map(Map.Entry::getKey)
         .filter(roster::isActiveHost)
         .sorted()
         .toList();
+  }
+
+  private static ChangeHistoryState getState(ReplicaStatus copy) {
+    return copy.getGapSourceHostsCount() > 0
+        ? ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING
+        : copy.getChangeHistory();
   }
 
   private static long countCompleteDomains(

@@ -78,11 +78,8 @@ public final class Limits {
   /** A wall clock that differs from log time by more than this is reported. */
   public static final long CLOCK_WARNING_OFFSET_MS = 5_000;
 
-  /** A host that is no standby asks this often for a certified state, while its own is outdated. */
+  /** A host asks this often for a certified state, while its own is outdated. */
   public static final long STATE_PROOF_CHECK_INTERVAL_MS = 2_000;
-
-  /** The time that a submitter of a change allows a host to receive and sync a certified state. */
-  public static final long STATE_PROOF_TRANSFER_MS = 1_000;
 
   /** The bound of {@code Domain.site} in the schema. */
   public static final int MAX_SITE_BYTES = 64;

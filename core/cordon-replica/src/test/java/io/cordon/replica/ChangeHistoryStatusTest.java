@@ -252,9 +252,6 @@ class ChangeHistoryStatusTest {
 
   /** {@code wait}, {@code drain} and readiness apply {@link ChangeHistoryWait} to this status. */
   @Test
-  @ExpectedFailure(
-      reason = "A gap that a host can fill has the status of one that all hosts deny",
-      messagePattern = "(?s).*awaited hosts.*")
   void aGapIsAwaitedWhenItsOnlySourceHasReturned() {
     SimulatedNetwork.Filter gapFilter = createGapFilter(100, new TreeSet<>());
     // Only host 1 has block 100.

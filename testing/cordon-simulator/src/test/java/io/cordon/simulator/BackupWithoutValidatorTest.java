@@ -1,5 +1,6 @@
 package io.cordon.simulator;
 
+import io.cordon.protocol.proto.HostStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.SnapshotReader;
@@ -82,9 +83,6 @@ class BackupWithoutValidatorTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "No status of a host shows that it has synced the certified state of a change",
-      messagePattern = "(?s).*client overrides.*")
   void aHostWithASlowDiskHasStoredAnOperatorChangeAfterTheSubmittersWait() {
     startCluster();
     host.getSnapshotStorage().setSyncLatency(Latency.ofMs(3_500, 3_500));
@@ -104,10 +102,12 @@ class BackupWithoutValidatorTest {
     long commitIndex = standby.getHandler(Node.class).getStatus().getCommitIndex();
     assertThat(
             simulation.cluster.runUntil(
-                () -> host.getHandler(Node.class).getStatus().getCommitIndex() >= commitIndex,
-                5_000))
+                () -> {
+                  HostStatus status = host.getHandler(Node.class).getStatus();
+                  return status.getCommitIndex() >= commitIndex && !status.getStateProofOutdated();
+                },
+                10_000))
         .isTrue();
-    simulation.runForMs(Limits.STATE_PROOF_CHECK_INTERVAL_MS + Limits.STATE_PROOF_TRANSFER_MS);
     standby.crash();
     restartWithDurableWrites();
 

@@ -128,7 +128,7 @@ final class BlockSearch {
                 <= roster.getMaxFaulty());
   }
 
-  private IntStream streamPossibleSources(Roster roster) {
+  IntStream streamPossibleSources(Roster roster) {
     return IntStream.range(0, roster.getHostCount())
         .filter(host -> roster.isActiveHost(host) && !lackingHosts.contains(host));
   }

@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -46,6 +47,9 @@ final class ChainWalk {
   /** By sequence, the blocks that passes have skipped. */
   final TreeMap<Long, Position> gapsBySequence = new TreeMap<>();
 
+  /** By sequence, the hosts that had not denied a gap when it was skipped, and have not since. */
+  final Map<Long, Set<Integer>> gapSourcesBySequence = new TreeMap<>();
+
   /** Non-null while the pass continues before this block, which no host has supplied. */
   @Nullable Position skippedGap;
 
@@ -70,6 +74,12 @@ final class ChainWalk {
 
   boolean isComplete() {
     return checked && gap == null;
+  }
+
+  /** Lists a host once for each gap that it may be able to fill. */
+  Stream<Integer> streamGapSources() {
+    return gapsBySequence.keySet().stream()
+        .flatMap(sequence -> gapSourcesBySequence.getOrDefault(sequence, Set.of()).stream());
   }
 
   /** Returns the position of the last block of {@code head}. */

@@ -83,7 +83,10 @@ final class ChainWalks {
     // those up to its base height.
     if (walks.stream().allMatch(walk -> walk.checked)
         && store.areBlocksDurable(copy.objects, execution.getBaseHeight())) {
+      List<Integer> sources = walks.stream().flatMap(ChainWalk::streamGapSources).toList();
       return status
+          .addAllGapSourceHosts(new TreeSet<>(sources))
+          .setMissingChangeMs(sources.size())
           .setChangeHistory(
               walks.stream().allMatch(ChainWalk::isComplete)
                   ? ChangeHistoryState.CHANGE_HISTORY_STATE_COMPLETE

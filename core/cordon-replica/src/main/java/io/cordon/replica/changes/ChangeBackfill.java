@@ -1,5 +1,6 @@
 package io.cordon.replica.changes;
 
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.execution.ChangeHeads;
 import io.cordon.execution.ObjectState;
@@ -79,6 +80,9 @@ final class ChangeBackfill {
 
   /** Gives each object of the host's present copies a walk, and continues the walks. */
   void handleTick(Map<Integer, ExecutionPipeline> copiesByShard) {
+    if (store.takeRefillRequest()) {
+      walks.updateCopies(Map.of(), context.clusterState.getShardMap(), context.getNowMs());
+    }
     walks.updateCopies(copiesByShard, context.clusterState.getShardMap(), context.getNowMs());
     runStep();
   }
@@ -102,6 +106,10 @@ final class ChangeBackfill {
       lastFailuresMsByHost.put(host, nowMs);
     }
     search.recordAnswer(host, reply.getLacksBlock());
+    if (reply.getLacksBlock()
+        && walk.gapSourcesBySequence.get(search.path.getSequence()) instanceof Set<Integer> hosts) {
+      hosts.remove(host);
+    }
     if (!blocks.isEmpty()) {
       blocks
           .reversed()
@@ -372,6 +380,9 @@ final class ChangeBackfill {
           search.path.getSequence(),
           walk.object);
       walk.search = null;
+      Roster roster = context.clusterState.getRoster();
+      walk.gapSourcesBySequence.put(
+          gap.sequence(), new TreeSet<>(search.streamPossibleSources(roster).boxed().toList()));
       skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
     } else if (isDenied
         || (walk.checked
@@ -434,6 +445,7 @@ final class ChangeBackfill {
         walk.segmentStart = gap;
       } else {
         walk.gapsBySequence.clear();
+        walk.gapSourcesBySequence.clear();
         endPass(walk);
       }
     }

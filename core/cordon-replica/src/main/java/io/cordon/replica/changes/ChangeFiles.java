@@ -55,11 +55,11 @@ final class ChangeFiles {
    */
   private static final int OVERSIZED_FILE_DIVISOR = 8;
 
-  /** A host that starts with over a quarter of the capacity unused copies deleted blocks again. */
+  /** A host with over a quarter of the capacity unused copies deleted blocks again. */
   private static final int REFILLED_SPACE_DIVISOR = 4;
 
-  /** To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. */
-  record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs) {}
+  /** To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. {@code refillCount} counts the deletions whose blocks it must copy again. */
+  record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs, int refillCount) {}
 
   /** A block, and where it was found. */
   private record Match(
@@ -80,6 +80,7 @@ final class ChangeFiles {
   private long nextNumber = -1;
   private long capacityBytes = Long.MAX_VALUE;
   private long evictionTimeMs;
+  private int refillCount;
 
   /** The smallest size of the files since they have exceeded the capacity. */
   private long minExcessiveBytes = Long.MAX_VALUE;
@@ -150,6 +151,7 @@ final class ChangeFiles {
       if (isEnlargedSince(previousCapacityBytes)) {
         evictionTimeMs = 0;
       }
+      long previousEvictionTimeMs = evictionTimeMs;
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       for (ChangeFile file : List.copyOf(files)) {
         long ageMs = file.isLoaded() ? logTimeMs - file.getNewestTimeMs() : uptimeMs;
@@ -159,6 +161,10 @@ final class ChangeFiles {
         }
       }
       deleteExcessFiles(store);
+      if (evictionTimeMs > previousEvictionTimeMs && hasRoomForDeletedBlocks()) {
+        evictionTimeMs = 0;
+        refillCount++;
+      }
       evictionFile.tryUpdateRecord(store, evictionTimeMs, capacityBytes, files);
       copiedOutputsByObject.values().removeIf(output -> isExpired(output, logTimeMs));
       Set<ChangeFile> openFiles =
@@ -175,6 +181,10 @@ final class ChangeFiles {
   /** An enlarged disk has room for deleted blocks. The size of a pooled one varies slightly. */
   private boolean isEnlargedSince(long previousCapacityBytes) {
     return capacityBytes - previousCapacityBytes > capacityBytes / MIN_FILE_COUNT;
+  }
+
+  private boolean hasRoomForDeletedBlocks() {
+    return capacityBytes - countLoadedBytes() > capacityBytes / REFILLED_SPACE_DIVISOR;
   }
 
   /** Returns 0 until another call has loaded the files. */
@@ -399,7 +409,7 @@ final class ChangeFiles {
 
   private Usage measureUsage() {
     long byteCount = files.stream().mapToLong(ChangeFile::getByteCount).sum();
-    return new Usage(byteCount, exceedsCapacity(), evictionTimeMs);
+    return new Usage(byteCount, exceedsCapacity(), evictionTimeMs, refillCount);
   }
 
   /** A file that is not loaded may be the oldest, so it must displace no other. */
@@ -440,7 +450,7 @@ final class ChangeFiles {
     try (StoreFiles store = disk.openFiles()) {
       if (evictionFile.loadRecord(store, sizesByName) instanceof ChangeEviction eviction
           && !isEnlargedSince(eviction.getCapacityBytes())
-          && capacityBytes - countLoadedBytes() <= capacityBytes / REFILLED_SPACE_DIVISOR) {
+          && !hasRoomForDeletedBlocks()) {
         evictionTimeMs = eviction.getTimeMs();
       }
       // An invalid record is deleted before a new file can take the name of its retained file.

@@ -55,6 +55,7 @@ final class ChangeStatusPoller {
     @Nullable ReplicaStatus findStatus(int shard, long nowMs) {
       return copiesByShard.get(shard) instanceof ReplicaStatus copy
               && (copy.getChangeHistory() == ChangeHistoryState.CHANGE_HISTORY_STATE_COPYING
+                  || copy.getGapSourceHostsCount() > 0
                   || nowMs - replyTimeMs <= MAX_STATUS_AGE_MS)
           ? copy
           : null;
@@ -91,10 +92,15 @@ final class ChangeStatusPoller {
     }
   }
 
-  private static ReplicaStatus trimStatus(ReplicaStatus copy) {
+  /** Readiness has no override, so the only source of a gap that it awaits is this host. */
+  private ReplicaStatus trimStatus(ReplicaStatus copy) {
     return ReplicaStatus.newBuilder()
         .setChangeHistoryValue(copy.getChangeHistoryValue())
         .setMissingChangeMs(copy.getMissingChangeMs())
+        .addAllGapSourceHosts(
+            copy.getGapSourceHostsList().contains(context.localHost)
+                ? List.of(context.localHost)
+                : List.of())
         .build();
   }
 
@@ -141,7 +147,7 @@ final class ChangeStatusPoller {
   }
 
   private boolean isStored(int shard, ReplicaStatus local) {
-    Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, local));
+    Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, trimStatus(local)));
     boolean lacksAnswer = false;
     for (int host : listPlacedHosts(context, shard)) {
       Peer peer = getPeer(host);

@@ -53,7 +53,8 @@ final class ChangeStore {
   private boolean writeScheduled;
   private boolean writeRunning;
   private boolean writeFailed;
-  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, /* exceedsCapacity= */ false, 0);
+  private ChangeFiles.Usage usage = new ChangeFiles.Usage(0, /* exceedsCapacity= */ false, 0, 0);
+  private int handledRefillCount;
   private long nextWarningMs = Long.MIN_VALUE;
 
   /** {@code copyListener} runs on the disk thread after each write of copied blocks. */
@@ -89,6 +90,13 @@ final class ChangeStore {
                 startMaintenance();
               });
         });
+  }
+
+  /** Returns true once after each deletion of blocks for which the history has room. */
+  boolean takeRefillRequest() {
+    boolean isRequested = handledRefillCount != usage.refillCount();
+    handledRefillCount = usage.refillCount();
+    return isRequested;
   }
 
   long getRetentionMs() {
@@ -193,7 +201,7 @@ final class ChangeStore {
           // After a start, a check can precede the first write and the first maintenance.
           usage =
               new ChangeFiles.Usage(
-                  usage.fileBytes(), usage.exceedsCapacity(), check.evictionTimeMs);
+                  usage.fileBytes(), usage.exceedsCapacity(), check.evictionTimeMs, usage.refillCount());
           onSuccess.accept(check.block);
         },
         error -> {

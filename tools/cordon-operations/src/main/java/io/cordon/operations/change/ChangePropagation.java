@@ -12,12 +12,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Waits until the hosts can supply a certified change to a stale backup. A host reports its commit
- * index, but its stored cluster state only to a backup key, so the last step is a fixed wait.
+ * Waits until the hosts have synced a certified state with a change, for a stale backup.
  */
 record ChangePropagation(CordonClient client, Consumer<String> progress) {
   /** Bounds the delay that a hostile host, or one without a running standby, can cause. */
-  private static final long COMMIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long HOST_TIMEOUT_MS = 2_000;
   private static final long POLL_INTERVAL_MS = 200;
@@ -26,30 +25,22 @@ record ChangePropagation(CordonClient client, Consumer<String> progress) {
   void waitForHosts(VerifiedState state) throws IOException {
     long startNs = System.nanoTime();
     List<String> laggingNames = listLaggingHosts(state);
-    while (!laggingNames.isEmpty() && System.nanoTime() - startNs < COMMIT_TIMEOUT_NS) {
+    while (!laggingNames.isEmpty() && System.nanoTime() - startNs < TIMEOUT_NS) {
       sleepFor(POLL_INTERVAL_MS);
       laggingNames = listLaggingHosts(state);
     }
     if (!laggingNames.isEmpty()) {
       progress.accept(
-          "warning: hosts %s have not received the change, so a stale backup from them alone would lack it"
+          "warning: hosts %s have not stored the change, so a stale backup from them alone would lack it"
               .formatted(laggingNames));
     }
-    Roster roster = state.getRoster();
-    boolean hasOnlyStandbys =
-        IntStream.range(0, roster.getHostCount())
-            .filter(roster::isActiveHost)
-            .allMatch(roster::isStandby);
-    sleepFor(
-        Limits.STATE_PROOF_TRANSFER_MS
-            + (hasOnlyStandbys ? 0 : Limits.STATE_PROOF_CHECK_INTERVAL_MS));
   }
 
   private List<String> listLaggingHosts(VerifiedState state) throws IOException {
     Roster roster = state.getRoster();
     return client.queryHosts(HOST_TIMEOUT_MS).entrySet().stream()
         .filter(entry -> roster.isKnownHost(entry.getKey()))
-        .filter(entry -> entry.getValue().getCommitIndex() < state.getStatement().getCommitIndex())
+        .filter(entry -> entry.getValue().getStateProofOutdated() || entry.getValue().getCommitIndex() < state.getStatement().getCommitIndex())
         .map(entry -> roster.getHost(entry.getKey()).getName())
         .toList();
   }
