@@ -87,11 +87,11 @@ public final class MaintenanceCalls {
         .getHostStatus();
   }
 
-  /** Returns the states of {@code shard} that the host claims to have. */
-  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int shard) throws IOException {
+  /** Returns the shard states with {@code object} that the host claims to have. */
+  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int shard, int object) throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(shard)),
+            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(shard).setOfferedObject(object)),
             ReplyCase.STATE_OFFERS)
         .getStateOffers();
   }

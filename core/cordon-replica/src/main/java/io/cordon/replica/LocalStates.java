@@ -1,5 +1,6 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.Limits;
 import io.cordon.execution.StateReadException;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.protocol.ObjectSet;
@@ -86,7 +87,9 @@ final class LocalStates {
   static ByteString tryExportChunk(ObjectState shardState, BackupChunk chunk) {
     try {
       if (chunk.getDirectory()) {
-        return shardState.exportDirectory();
+        return shardState.hasDirectory() ? shardState.exportDirectory() : ByteString.EMPTY;
+      } else if (chunk.getObject() < 0 || chunk.getObject() >= Limits.MAX_OBJECTS) {
+        return ByteString.EMPTY;
       }
       ObjectState state =
           chunk.hasObject() ? shardState.getObjectState(chunk.getObject()) : shardState;

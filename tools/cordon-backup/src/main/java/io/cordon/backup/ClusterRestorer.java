@@ -1,5 +1,8 @@
 package io.cordon.backup;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+import io.cordon.protocol.InitialShard;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ObjectState;
@@ -53,7 +56,7 @@ public record ClusterRestorer(
       ServiceSpec service = CertifiedSnapshot.loadService(saved.config().getService(), catalog);
       adoptConfiguration(source.getGenesis(), saved, service);
       // Refuses an invalid spec before any object is written.
-      GenesisBuilder.buildGenesis(spec);
+      Genesis layout = GenesisBuilder.buildGenesis(spec).genesis();
       RestoreSource.ObjectFunction<ObjectState> migration =
           restored -> {
             objectListener.accept(restored.backup());
@@ -62,23 +65,23 @@ public record ClusterRestorer(
                 service,
                 saved.logTimeMs());
           };
-      spec.setInitialStateRoots(
+      List<ByteString> objectRoots =
           runInParallel(
               IntStream.range(0, source.getObjectCount())
                   .<Callable<ByteString>>mapToObj(
                       object -> () -> restoreObject(data, object, migration, staging.getPath()))
-                  .toList()));
-      writeCluster(staging);
+                  .toList());
+      writeCluster(staging, layout, objectRoots);
     }
   }
 
   /** Takes the data from an export, or from a file with one request a line. */
   public void restoreRecords(Path recordsFile, Decryption decryption) throws IOException {
     // Refuses an invalid spec before the file is read.
-    GenesisBuilder.buildGenesis(spec);
+    Genesis layout = GenesisBuilder.buildGenesis(spec).genesis();
 
     try (StagingDirectory staging = new StagingDirectory(outputDirectory)) {
-      spec.setInitialStateRoots(
+      List<ByteString> objectRoots =
           new RecordImporter(
                   recordsFile,
                   spec,
@@ -86,8 +89,8 @@ public record ClusterRestorer(
                   staging.getPath(),
                   System.currentTimeMillis(),
                   progress)
-              .importFile(decryption));
-      writeCluster(staging);
+              .importFile(decryption);
+      writeCluster(staging, layout, objectRoots);
     }
   }
 
@@ -137,9 +140,29 @@ public record ClusterRestorer(
     return state.getRoot();
   }
 
-  private void writeCluster(StagingDirectory staging) throws IOException {
-    staging.writeCluster(
-        spec, (object, file) -> Files.move(StateFile.getPath(staging.getPath(), object), file));
+  /** Groups the objects' state files into the shards of {@code layout}, if it lists any. */
+  private void writeCluster(StagingDirectory staging, Genesis layout, List<ByteString> objectRoots)
+      throws IOException {
+    Path directory = staging.getPath();
+    spec.setInitialStateRoots(objectRoots);
+    if (layout.getShardsCount() > 0) {
+      spec.setInitialShardRoots(
+          runInParallel(
+              InitialShard.listShards(layout).stream()
+                  .<Callable<ByteString>>map(shard -> () -> writeShard(directory, shard, objectRoots))
+                  .toList()));
+    }
+    staging.writeCluster(spec, (_, file) -> Files.move(directory.resolve(file.getFileName()), file));
+  }
+
+  private ByteString writeShard(Path directory, InitialShard shard, List<ByteString> objectRoots)
+      throws IOException {
+    SortedMap<Integer, ByteString> rootsByObject = new TreeMap<>();
+    shard.getObjects().streamObjects().forEach(object -> rootsByObject.put(object, objectRoots.get(object)));
+    ByteString root =
+        ShardFile.mergeObjects(directory, shard.shard(), rootsByObject).root();
+    progress.accept("shard %d, objects %s: written".formatted(shard.shard(), shard.getObjects()));
+    return root;
   }
 
   private void adoptConfiguration(

@@ -1,5 +1,8 @@
 package io.cordon.backup;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ReplicaStatus;
@@ -14,18 +17,29 @@ import java.util.TreeSet;
 public final class NewerCopies {
   private NewerCopies() {}
 
+  static String describeShard(View view) {
+    return view.getObjectRangesCount() == 0
+        ? "object " + view.getShard()
+        : "shard %d (objects %s)".formatted(view.getShard(), Views.getObjects(view));
+  }
+
+  /** Returns a value for {@code --object}. */
+  static String formatObjects(IntStream objects) {
+    return objects.mapToObj(String::valueOf).collect(Collectors.joining(","));
+  }
+
   /** A member shows that the group can recover without a backup. */
   public static void checkNoMember(View view) throws IOException {
     if (view.getMembersCount() > 0) {
       throw new IOException(
-          "object %d has %d members, from which it should recover by itself; see --discard-members"
-              .formatted(view.getShard(), view.getMembersCount()));
+          "%s has %d members, from which it should recover by itself; see --discard-members"
+              .formatted(describeShard(view), view.getMembersCount()));
     }
   }
 
-  /** Throws if a host stores a copy of {@code object} above {@code backupHeight}, loaded or not. */
+  /** Throws if a host stores a copy of the shard above {@code backupHeight}, loaded or not. */
   public static void checkNoNewerCopy(
-      Roster roster, Map<Integer, HostStatus> statuses, int object, long backupHeight)
+      Roster roster, Map<Integer, HostStatus> statuses, View view, long backupHeight)
       throws IOException {
     Map<String, Long> heightsByHost = new TreeMap<>();
     Set<String> replayingHosts = new TreeSet<>();
@@ -34,7 +48,7 @@ public final class NewerCopies {
           for (ReplicaStatus copy : status.getReplicasList()) {
             long loadedHeight = copy.getStateBytes() > 0 ? copy.getExecutedHeight() : 0;
             long height = Math.max(loadedHeight, copy.getReplayableHeight());
-            if (copy.getShard() == object && height > backupHeight) {
+            if (copy.getShard() == view.getShard() && height > backupHeight) {
               String name = roster.getHost(host).getName();
               heightsByHost.merge(name, height, Math::max);
               if (height > loadedHeight) {
@@ -45,12 +59,12 @@ public final class NewerCopies {
         });
     if (!heightsByHost.isEmpty()) {
       throw new IOException(
-          "the backup has object %d at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %d --source %s', naming those that you trust, or see --discard-members%s"
+          "the backup has %s at height %d, but hosts have newer copies: %s; save one with 'cordon backup --allow-stale --object %s --source %s', naming those that you trust, or see --discard-members%s"
               .formatted(
-                  object,
+                  describeShard(view),
                   backupHeight,
                   heightsByHost,
-                  object,
+                  formatObjects(Views.getObjects(view).streamObjects()),
                   String.join(",", heightsByHost.keySet()),
                   replayingHosts.isEmpty()
                       ? ""

@@ -29,8 +29,8 @@ public final class RestoreCapacity {
             .count();
     if (domainCount < Views.getQuorum(view)) {
       throw new IOException(
-          "the state of object %d needs %d bytes, which hosts of only %d domains have, and its quorum is %d; free disk space first"
-              .formatted(view.getShard(), stateBytes, domainCount, Views.getQuorum(view)));
+          "the state of %s needs %d bytes, which hosts of only %d domains have, and its quorum is %d; free disk space first"
+              .formatted(NewerCopies.describeShard(view), stateBytes, domainCount, Views.getQuorum(view)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.proto.View;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
@@ -19,8 +20,8 @@ class NewerCopiesTest {
     status.addReplicasBuilder().setPhase("transferring").setExecutedHeight(24);
     status.addReplicasBuilder().setShard(1).setExecutedHeight(99).setStateBytes(100);
     Map<Integer, HostStatus> statuses = Map.of(2, status.build());
-    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 23);
-    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+    NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 23);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
         .hasMessageContaining("{d02-h00=23}")
         .hasMessageContaining("--object 0 --source d02-h00'");
   }
@@ -33,8 +34,8 @@ class NewerCopiesTest {
     replaying.addReplicasBuilder().setExecutedHeight(5).setStateBytes(100).setReplayableHeight(24);
     Map<Integer, HostStatus> statuses = Map.of(1, unloaded.build(), 2, replaying.build());
 
-    NewerCopies.checkNoNewerCopy(roster, statuses, 0, 24);
-    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, 0, 22))
+    NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 24);
+    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
         .hasMessageContaining("{d01-h00=23, d02-h00=24}")
         .hasMessageContaining("[d01-h00, d02-h00] must first finish");
   }

@@ -13,17 +13,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Installs the data with which the objects of a new cluster start. */
+/** Installs the data with which the shards of a new cluster start. */
 public final class InitialStates {
-  /** Writes the state file of one object. */
+  /** Writes the state file of one shard. */
   public interface StateWriter {
-    void writeState(int object, Path file) throws IOException;
+    void writeState(int shard, Path file) throws IOException;
   }
 
   private InitialStates() {}
 
   /**
-   * Gives each initial member and learner its object's state. The hosts' copies are hard links to
+   * Gives each initial member and learner its shard's state. The hosts' copies are hard links to
    * one file.
    */
   public static void writeInitialStates(ClusterDirectory directory, StateWriter writer)
@@ -45,7 +45,7 @@ public final class InitialStates {
             DurableFiles.createDirectories(
                 hostDirectory.resolve(HostDirectory.INITIAL_STATE_DIRECTORY_NAME),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Path file = StateFile.getPath(stateDirectory, view.getShard());
+        Path file = StateFile.getShardPath(stateDirectory, view.getShard(), genesis.getShardsCount() > 0);
         if (firstFile == null) {
           writer.writeState(view.getShard(), file);
           firstFile = file;

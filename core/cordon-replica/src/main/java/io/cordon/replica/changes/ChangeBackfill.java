@@ -188,7 +188,7 @@ final class ChangeBackfill {
 
   private void readHead(ChainWalk walk, ObjectState state) {
     headReads.addTask(
-        () -> readStoredHead(state, walk.object),
+        () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
         head -> {
           finishRead(walk);
           moveTo(walk, walk.startPass(head));
@@ -197,11 +197,6 @@ final class ChangeBackfill {
           finishRead(walk);
           walk.nextReadMs = context.getNowMs() + RETRY_DELAY_MS;
         });
-  }
-
-  private ChangeHead readStoredHead(ObjectState shardState, int object) {
-    return ChangeHeads.readHead(
-        shardState.getObjectState(object), context.cluster.getClusterId(), object);
   }
 
   private void readBlocks(ChainWalk walk, Position position) {
@@ -264,7 +259,7 @@ final class ChangeBackfill {
           () -> finishAuditRead(walk, audit, position, /* block= */ null));
     } else {
       headReads.addTask(
-          () -> readStoredHead(state, walk.object),
+          () -> ChangeHeads.readHead(state, context.cluster.getClusterId(), walk.object),
           head -> {
             audit.reading = false;
             audit.head = head;
