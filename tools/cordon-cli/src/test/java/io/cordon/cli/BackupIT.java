@@ -47,7 +47,7 @@ class BackupIT {
     try (OperatedCluster original = new OperatedCluster(directory.resolve("original"));
         OperatedCluster restored = new OperatedCluster(directory.resolve("restored"))) {
       runCommand(
-              "restore records %s --hosts-per-domain 2 --base-port %s" + SHAPE,
+              "restore records %s --hosts-per-domain 2 --shards 3 --base-port %s" + SHAPE,
               writeRecords(),
               ReservedPorts.reservePorts(16),
               original.root)
@@ -86,7 +86,7 @@ class BackupIT {
       original.close();
 
       runCommand(
-              "restore cluster --genesis %s --backup %s --base-port %s" + SHAPE,
+              "restore cluster --shards 2 --genesis %s --backup %s --base-port %s" + SHAPE,
               original.genesis,
               backup,
               ReservedPorts.reservePorts(8),
@@ -122,7 +122,7 @@ class BackupIT {
   private void checkImportIntoFewerObjects(Path export, List<JsonNode> answers) {
     try (OperatedCluster imported = new OperatedCluster(directory.resolve("imported"))) {
       runCommand(
-              "restore records %s --domains 1 --objects 2 --replicas 1 --output %s --base-port %s",
+              "restore records %s --domains 1 --objects 2 --shards 1 --replicas 1 --output %s --base-port %s",
               export, imported.root, ReservedPorts.reservePorts(2))
           .assertExitCode(0);
       imported.startManagers();

@@ -44,7 +44,7 @@ class ChangefeedIT {
     try (OperatedCluster started = new OperatedCluster(directory.resolve("cluster"))) {
       cluster = started;
       runCommand(
-              "init --domains 4 --objects 3 --replicas 4 --clients 1 --base-port %s --output %s",
+              "init --domains 4 --objects 3 --shards 1 --replicas 4 --clients 1 --base-port %s --output %s",
               ReservedPorts.reservePorts(8), cluster.root)
           .assertExitCode(0);
       cluster.startManagers();
@@ -64,6 +64,7 @@ class ChangefeedIT {
               prescriberKey,
               IntStream.rangeClosed(0, CANCELLED_COUNT)
                   .mapToObj(index -> createRequest("cancel", index)));
+      cluster.applyChange("split_shard: {object: 1}");
       List<JsonNode> fills =
           sendBatch(
               pharmacyKey,

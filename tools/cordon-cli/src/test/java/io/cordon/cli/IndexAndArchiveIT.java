@@ -47,7 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Indexes and archives a cluster under load, while both commands and a manager are killed. */
 class IndexAndArchiveIT {
   private static final int OBJECT_COUNT = 3;
-  private static final String SHAPE = " --domains 4 --objects 3 --replicas 4 --clients 2";
+  private static final String SHAPE = " --domains 4 --objects 3 --shards 1 --replicas 4 --clients 2";
 
   @TempDir Path directory;
   private OperatedCluster cluster;
@@ -135,7 +135,11 @@ class IndexAndArchiveIT {
           Path segment = getSegmentFile(round);
           OperatedCluster.waitUntil(
               "both consumers advance", () -> Files.exists(segment) && readIndexTimeMs() > startMs);
-          if (round == 2) {
+          if (round == 1) {
+            cluster.applyChange("split_shard: {object: 1}");
+            runCommand(0, "backup GENESIS --output @during-split");
+            runCommand(0, "verify GENESIS @during-split");
+          } else if (round == 2) {
             cluster.killManager("d01-h00");
           }
           assertThat(consumers).allMatch(Process::isAlive);
@@ -379,8 +383,9 @@ class IndexAndArchiveIT {
 
   private static ObjectState readInitialState(Path root, int object) throws IOException {
     return StateFile.readState(
-        StateFile.getPath(root.resolve("hosts/d00-h00/initial-state"), object),
-        new ClusterDirectory(root).readGenesis().getObjects(object).getInitialStateRoot());
+        root.resolve("hosts/d00-h00/initial-state/shard-0.state"),
+        new ClusterDirectory(root).readGenesis().getShards(0).getInitialStateRoot())
+.getObjectState(object);
   }
 
   private static List<Object> listEntries(ObjectState state) {

@@ -44,7 +44,8 @@ class UncertifiedBackupTest {
             source.readObject(1).snapshot(),
             ObjectState.EMPTY.getRoot(),
             0,
-            new UncertifiedState(2, ObjectState.EMPTY.getRoot(), List.of("d01-h00"), 9)));
+            new UncertifiedState(2, ObjectState.EMPTY.getRoot(), List.of("d01-h00"), 9),
+ /* directory= */ null));
   }
 
   @ParameterizedTest
