@@ -88,10 +88,14 @@ public final class MaintenanceCalls {
   }
 
   /** Returns the shard states with {@code object} that the host claims to have. */
-  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int shard, int object) throws IOException {
+  public StateOffers fetchStateOffers(int host, ClientKey backupKey, int shard, int object)
+      throws IOException {
     return callHost(
             host,
-            signBackupQuery(host, backupKey, BackupRequest.newBuilder().setOfferedShard(shard).setOfferedObject(object)),
+            signBackupQuery(
+                host,
+                backupKey,
+                BackupRequest.newBuilder().setOfferedShard(shard).setOfferedObject(object)),
             ReplyCase.STATE_OFFERS)
         .getStateOffers();
   }

@@ -1,7 +1,5 @@
 package io.cordon.cluster;
 
-import io.cordon.protocol.Views;
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.StateRecord;
@@ -9,6 +7,7 @@ import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeLedger;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -20,6 +19,7 @@ import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Reads the parts of an encoded cluster state that a backup needs. */
 public final class SnapshotReader {

@@ -90,7 +90,8 @@ final class DataQueries {
     } else if (request.hasOfferedShard()) {
       replier.accept(
           ManagerMessage.newBuilder()
-              .setStateOffers(replicas.listStateOffers(request.getOfferedShard(), request.getOfferedObject())));
+              .setStateOffers(
+                  replicas.listStateOffers(request.getOfferedShard(), request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
           proofs.findStateProof(query.getKnownEpoch()) instanceof StateProof proof

@@ -15,9 +15,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a certified cluster state on the host's disk. A backup takes the clients, the
- * keys and the service from it, so the host's copies can be saved if no standby of their history
- * survives. It is renewed after each start, epoch, operator change and split, and otherwise hourly.
+ * Keeps a certified cluster state on the host's disk. A backup takes the clients, the keys and the
+ * service from it, so the host's copies can be saved if no standby of their history survives. It is
+ * renewed after each start, epoch, operator change and split, and otherwise hourly.
  */
 final class StateProofCopy {
   private static final StorageKey KEY = new StorageKey(Table.STATE_PROOF, 0, 0);
@@ -90,7 +90,8 @@ final class StateProofCopy {
   }
 
   /**
-   * Returns the later one of a standby's own proof and the copy, with the epochs after {@code knownEpoch}.
+   * Returns the later one of a standby's own proof and the copy, with the epochs after {@code
+   * knownEpoch}.
    */
   @Nullable StateProof findStateProof(long knownEpoch) {
     StateProof own = standby.findStateProof(knownEpoch);
@@ -123,9 +124,7 @@ final class StateProofCopy {
 
   /** Until the history is confirmed, the copy may be the only one of a lost history. */
   private boolean isRenewalDue() {
-    return !isCurrent
-        && feed.isHistoryConfirmed()
-        && environment.getSnapshotStorage().isWritable();
+    return !isCurrent && feed.isHistoryConfirmed() && environment.getSnapshotStorage().isWritable();
   }
 
   private static CommitStatement getStatement(StateProof proof) {

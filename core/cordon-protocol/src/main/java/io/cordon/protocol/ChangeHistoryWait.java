@@ -1,6 +1,5 @@
 package io.cordon.protocol;
 
-import java.util.function.IntPredicate;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ReplicaStatus;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**

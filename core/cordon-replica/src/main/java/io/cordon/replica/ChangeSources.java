@@ -1,7 +1,6 @@
 package io.cordon.replica;
 
 import io.cordon.protocol.ShardMap;
-import java.util.stream.IntStream;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.changes.ChangeHistory;
@@ -10,6 +9,7 @@ import io.cordon.replica.host.ReplicaContext;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Tells the {@link ChangeHistory} which chains the host's present copies define. */
 final class ChangeSources {

@@ -1,16 +1,16 @@
 package io.cordon.replica;
 
-import io.cordon.protocol.Limits;
-import io.cordon.execution.StateReadException;
-import io.cordon.replica.store.OrderLog;
-import io.cordon.protocol.ObjectSet;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
+import io.cordon.execution.StateReadException;
+import io.cordon.protocol.Limits;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.StateOffer;
 import io.cordon.protocol.proto.StateOffers;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.store.OrderLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -262,7 +262,7 @@ final class Replica implements ExecutionPipeline.Listener {
         batches.findBatch(entry.getBatchDigest()) instanceof StoredBatch batch
             ? batch.sizeBytes
             : 0);
-    executed.changeBlocks().forEach(changes::recordBlock);
+    changes.recordBlocks(role.getShard(), executed.changeBlocks());
     proposer.recordExecuted(entry, executed);
     endorsements.recordExecuted(entry);
     clientResults.recordExecuted(executed, entry.getLogTimeMs());

@@ -98,7 +98,8 @@ class HostResourceTest {
     harness.getHost(4).restart();
 
     for (int shard : List.of(0, 1, 2, 0, 1)) {
-      harness.waitUntil(() -> !harness.getReplicas(4).listStateOffers(shard, shard).getLoading(), 15_000);
+      harness.waitUntil(
+          () -> !harness.getReplicas(4).listStateOffers(shard, shard).getLoading(), 15_000);
       assertThat(harness.getReplicas(4).listStateOffers(shard, shard).getOffersList())
           .startsWith(expectedOffers.get(shard));
     }

@@ -1,18 +1,16 @@
 package io.cordon.simulator;
 
-import io.cordon.protocol.proto.HostStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ObjectState;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.BackupRequest;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;

@@ -1,27 +1,16 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.proto.View;
-import io.cordon.backup.StateFetcher.SavedState;
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.ByteString;
 import io.cordon.backup.OfferRanking.RankedOffer;
-import io.cordon.execution.ObjectState;
-import io.cordon.execution.StateChunk;
-import io.cordon.manager.StateFile;
-import io.cordon.protocol.InvalidMessageException;
+import io.cordon.backup.StateFetcher.SavedState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.DurableFiles;
-import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.StateOffer;
 import io.cordon.protocol.proto.StateOffers;
+import io.cordon.protocol.proto.View;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,13 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +43,6 @@ public final class BackupDownloader {
   public interface StateSink {
     void writeState(int object, DurableFiles.ContentWriter content) throws IOException;
   }
-
 
   private final BackupHosts hosts;
   private final StateFetcher fetcher;
@@ -238,7 +221,8 @@ public final class BackupDownloader {
     }
     SavedState state = fetcher.saveObject(best.hosts(), view, object, best.offer());
     reportBlockedCopies(roster, object, best.offer().getHeight(), offersByHost);
-    return new ObjectBackup(object, snapshot, state.root(), state.byteCount(), uncertified, state.directory());
+    return new ObjectBackup(
+        object, snapshot, state.root(), state.byteCount(), uncertified, state.directory());
   }
 
   /** A fault can be permanent on every host, so the state before it is still saved. */
@@ -262,7 +246,8 @@ public final class BackupDownloader {
    * Waits for hosts that load a copy. Only a named source can fail the object by that, because a
    * compromised host can claim to load forever.
    */
-  private Map<Integer, StateOffers> awaitOffers(Roster roster, View view, int object, StateOffer settled)
+  private Map<Integer, StateOffers> awaitOffers(
+      Roster roster, View view, int object, StateOffer settled)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     while (true) {
@@ -298,7 +283,8 @@ public final class BackupDownloader {
   private Map<Integer, StateOffers> fetchOffers(Roster roster, int shard, int object)
       throws IOException, InterruptedException {
     Map<Integer, StateOffers> offersByHost =
-        calls.callAllHosts(listSourceHosts(roster), host -> hosts.fetchStateOffers(host, shard, object));
+        calls.callAllHosts(
+            listSourceHosts(roster), host -> hosts.fetchStateOffers(host, shard, object));
     Set<String> silentNames = new TreeSet<>(options.sourceNames());
     offersByHost.keySet().forEach(host -> silentNames.remove(roster.getHost(host).getName()));
     if (!silentNames.isEmpty()) {

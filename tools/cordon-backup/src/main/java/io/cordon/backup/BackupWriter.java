@@ -1,16 +1,16 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.ShardMap;
-import java.util.Comparator;
 import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -48,7 +48,8 @@ public record BackupWriter(
     List<Integer> failedObjects = new ArrayList<>();
     // A host keeps one state for a backup, so the objects of a shard are saved consecutively.
     ShardMap shards = client.getCluster().createInitialShardMap();
-    for (int object : objects.stream().sorted(Comparator.comparingInt(shards::getShardOf)).toList()) {
+    for (int object :
+        objects.stream().sorted(Comparator.comparingInt(shards::getShardOf)).toList()) {
       ObjectBackup downloaded;
       try {
         downloaded = downloader.downloadObject(object);

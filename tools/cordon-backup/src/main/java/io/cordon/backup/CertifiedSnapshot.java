@@ -1,7 +1,5 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.proto.Checkpoint;
-import io.cordon.protocol.proto.View;
 import io.cordon.client.VerifiedState;
 import io.cordon.cluster.SnapshotReader;
 import io.cordon.manager.ServiceCatalog;
@@ -11,12 +9,14 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.CommitStatement;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.protocol.proto.StateProof;
+import io.cordon.protocol.proto.View;
 import io.cordon.setup.CertifiedSpec;
 import io.cordon.setup.ServiceSpec;
 import java.util.NavigableMap;
@@ -98,7 +98,10 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         reader.getOperators(),
         reader.listFormerOperatorKeys(),
         reader.getConfig().getService(),
-        IntStream.range(0, genesis.getObjectsCount()).map(reader::findShard).mapToObj(reader::getTargetCount).toList(),
+        IntStream.range(0, genesis.getObjectsCount())
+            .map(reader::findShard)
+            .mapToObj(reader::getTargetCount)
+            .toList(),
         reader.listPendingExclusions());
   }
 

@@ -1,14 +1,12 @@
 package io.cordon.backup;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import io.cordon.protocol.InitialShard;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.execution.ObjectState;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.StateFile;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.setup.ClusterSpec;
@@ -20,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -149,18 +149,22 @@ public record ClusterRestorer(
       spec.setInitialShardRoots(
           runInParallel(
               InitialShard.listShards(layout).stream()
-                  .<Callable<ByteString>>map(shard -> () -> writeShard(directory, shard, objectRoots))
+                  .<Callable<ByteString>>map(
+                      shard -> () -> writeShard(directory, shard, objectRoots))
                   .toList()));
     }
-    staging.writeCluster(spec, (_, file) -> Files.move(directory.resolve(file.getFileName()), file));
+    staging.writeCluster(
+        spec, (_, file) -> Files.move(directory.resolve(file.getFileName()), file));
   }
 
   private ByteString writeShard(Path directory, InitialShard shard, List<ByteString> objectRoots)
       throws IOException {
     SortedMap<Integer, ByteString> rootsByObject = new TreeMap<>();
-    shard.getObjects().streamObjects().forEach(object -> rootsByObject.put(object, objectRoots.get(object)));
-    ByteString root =
-        ShardFile.mergeObjects(directory, shard.shard(), rootsByObject).root();
+    shard
+        .getObjects()
+        .streamObjects()
+        .forEach(object -> rootsByObject.put(object, objectRoots.get(object)));
+    ByteString root = ShardFile.mergeObjects(directory, shard.shard(), rootsByObject).root();
     progress.accept("shard %d, objects %s: written".formatted(shard.shard(), shard.getObjects()));
     return root;
   }

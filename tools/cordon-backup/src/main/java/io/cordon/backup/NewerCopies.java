@@ -1,9 +1,7 @@
 package io.cordon.backup;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.cordon.protocol.Views;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
@@ -12,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Keeps a restore from discarding writes that a running host still has. */
 public final class NewerCopies {

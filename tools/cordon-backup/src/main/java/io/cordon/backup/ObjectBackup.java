@@ -6,8 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes one object's saved state: at its shard's settled checkpoint in {@code snapshot}, unless it is
- * {@code uncertified}.
+ * Describes one object's saved state: at its shard's settled checkpoint in {@code snapshot}, unless
+ * it is {@code uncertified}.
  *
  * @param root the object's own root
  * @param directory null if {@code root} is also the shard's root

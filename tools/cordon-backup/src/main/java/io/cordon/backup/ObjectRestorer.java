@@ -1,20 +1,16 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.files.DurableFiles;
-import java.nio.file.StandardCopyOption;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Set;
-import io.cordon.protocol.ShardMap;
-import io.cordon.execution.ObjectState;
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.cordon.client.VerifiedState;
+import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.RestoreObject;
@@ -22,8 +18,12 @@ import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -52,7 +52,8 @@ public record ObjectRestorer(
       throws IOException {
     OperatorChange.Builder change =
         OperatorChange.newBuilder().setSequence(state.getGlobalState().getOperatorSequence());
-    List<View> views = listShards(state.getShardMap(), objects).stream().map(state::getView).toList();
+    List<View> views =
+        listShards(state.getShardMap(), objects).stream().map(state::getView).toList();
     for (View view : views) {
       checkShardIsLost(view);
     }
@@ -67,7 +68,9 @@ public record ObjectRestorer(
     return change.build();
   }
 
-  /** A restore replaces a shard's whole state, so operators must name every object that it affects. */
+  /**
+   * A restore replaces a shard's whole state, so operators must name every object that it affects.
+   */
   static List<Integer> listShards(ShardMap map, List<Integer> objects) {
     List<Integer> shards = objects.stream().map(map::getShardOf).distinct().toList();
     Set<Integer> namedObjects = Set.copyOf(objects);
@@ -129,7 +132,8 @@ public record ObjectRestorer(
                 staging.getPath(),
                 restored -> {
                   objectListener.accept(restored.backup());
-                  StateFile.writeState(StateFile.getPath(staging.getPath(), object), restored.state());
+                  StateFile.writeState(
+                      StateFile.getPath(staging.getPath(), object), restored.state());
                   rootsByObject.put(object, restored.state().getRoot());
                   return restored.height();
                 });

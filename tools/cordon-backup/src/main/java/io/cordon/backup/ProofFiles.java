@@ -1,10 +1,10 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.InvalidMessageException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.InvalidFileException;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs of one backup. An object's file names a shared {@code cluster-DIGEST.proof}, or, up to
- * 0.3.0, is the proof itself. The digest keeps the names of different backups distinct. A
- * {@link DirectoryProof} is named after its root. It is thread-safe.
+ * 0.3.0, is the proof itself. The digest keeps the names of different backups distinct. A {@link
+ * DirectoryProof} is named after its root. It is thread-safe.
  */
 public final class ProofFiles {
   private static final int NAME_DIGEST_BYTES = 16;

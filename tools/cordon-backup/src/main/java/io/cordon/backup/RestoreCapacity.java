@@ -30,7 +30,8 @@ public final class RestoreCapacity {
     if (domainCount < Views.getQuorum(view)) {
       throw new IOException(
           "the state of %s needs %d bytes, which hosts of only %d domains have, and its quorum is %d; free disk space first"
-              .formatted(NewerCopies.describeShard(view), stateBytes, domainCount, Views.getQuorum(view)));
+              .formatted(
+                  NewerCopies.describeShard(view), stateBytes, domainCount, Views.getQuorum(view)));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.cordon.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.cordon.execution.ObjectDirectory;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.StateFile;

@@ -1,11 +1,11 @@
 package io.cordon.backup;
 
-import io.cordon.protocol.proto.View;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.View;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,8 @@ class NewerCopiesTest {
     status.addReplicasBuilder().setShard(1).setExecutedHeight(99).setStateBytes(100);
     Map<Integer, HostStatus> statuses = Map.of(2, status.build());
     NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 23);
-    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
+    assertThatThrownBy(
+            () -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
         .hasMessageContaining("{d02-h00=23}")
         .hasMessageContaining("--object 0 --source d02-h00'");
   }
@@ -35,7 +36,8 @@ class NewerCopiesTest {
     Map<Integer, HostStatus> statuses = Map.of(1, unloaded.build(), 2, replaying.build());
 
     NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 24);
-    assertThatThrownBy(() -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
+    assertThatThrownBy(
+            () -> NewerCopies.checkNoNewerCopy(roster, statuses, View.getDefaultInstance(), 22))
         .hasMessageContaining("{d01-h00=23, d02-h00=24}")
         .hasMessageContaining("[d01-h00, d02-h00] must first finish");
   }

@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "objects",
-    description = "Write the operator change that restores the objects of shards whose every copy is lost.")
+    description =
+        "Write the operator change that restores the objects of shards whose every copy is lost.")
 final class RestoreObjectsCommand implements Callable<Integer> {
   private static final long TIMEOUT_MS = 10_000;
 

@@ -47,7 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Indexes and archives a cluster under load, while both commands and a manager are killed. */
 class IndexAndArchiveIT {
   private static final int OBJECT_COUNT = 3;
-  private static final String SHAPE = " --domains 4 --objects 3 --shards 1 --replicas 4 --clients 2";
+  private static final String SHAPE =
+      " --domains 4 --objects 3 --shards 1 --replicas 4 --clients 2";
 
   @TempDir Path directory;
   private OperatedCluster cluster;
@@ -383,9 +384,9 @@ class IndexAndArchiveIT {
 
   private static ObjectState readInitialState(Path root, int object) throws IOException {
     return StateFile.readState(
-        root.resolve("hosts/d00-h00/initial-state/shard-0.state"),
-        new ClusterDirectory(root).readGenesis().getShards(0).getInitialStateRoot())
-.getObjectState(object);
+            root.resolve("hosts/d00-h00/initial-state/shard-0.state"),
+            new ClusterDirectory(root).readGenesis().getShards(0).getInitialStateRoot())
+        .getObjectState(object);
   }
 
   private static List<Object> listEntries(ObjectState state) {

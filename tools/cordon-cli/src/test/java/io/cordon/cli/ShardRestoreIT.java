@@ -26,7 +26,9 @@ class ShardRestoreIT {
   @TempDir Path directory;
   private OperatedCluster cluster;
 
-  /** Objects 0 and 1 are shard 0, and objects 2 to 4 are shard 1. The split makes object 3 shard 2. */
+  /**
+   * Objects 0 and 1 are shard 0, and objects 2 to 4 are shard 1. The split makes object 3 shard 2.
+   */
   @Test
   void lostShardsAreRestoredFromABackupFromBeforeTheirSplit() throws Exception {
     writeRecords();
@@ -114,7 +116,8 @@ class ShardRestoreIT {
 
   private long countExportedRecords(String backup) throws IOException {
     runCommand(
-        0, "export GENESIS --allow-uncertified --backup @%1$s --output @%1$s.jsonl".formatted(backup));
+        0,
+        "export GENESIS --allow-uncertified --backup @%1$s --output @%1$s.jsonl".formatted(backup));
     return Files.readAllLines(directory.resolve(backup + ".jsonl")).stream()
         .filter(line -> line.contains("\"patient_id\""))
         .count();

@@ -45,7 +45,7 @@ class UncertifiedBackupTest {
             ObjectState.EMPTY.getRoot(),
             0,
             new UncertifiedState(2, ObjectState.EMPTY.getRoot(), List.of("d01-h00"), 9),
- /* directory= */ null));
+            /* directory= */ null));
   }
 
   @ParameterizedTest

@@ -45,7 +45,8 @@ public final class InitialStates {
             DurableFiles.createDirectories(
                 hostDirectory.resolve(HostDirectory.INITIAL_STATE_DIRECTORY_NAME),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Path file = StateFile.getShardPath(stateDirectory, view.getShard(), genesis.getShardsCount() > 0);
+        Path file =
+            StateFile.getShardPath(stateDirectory, view.getShard(), genesis.getShardsCount() > 0);
         if (firstFile == null) {
           writer.writeState(view.getShard(), file);
           firstFile = file;

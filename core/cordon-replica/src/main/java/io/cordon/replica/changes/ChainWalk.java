@@ -1,6 +1,5 @@
 package io.cordon.replica.changes;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

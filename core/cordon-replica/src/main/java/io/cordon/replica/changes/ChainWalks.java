@@ -1,9 +1,9 @@
 package io.cordon.replica.changes;
 
-import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.ShardMap;
+import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.execution.ExecutionPipeline;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,13 +1,11 @@
 package io.cordon.replica.changes;
 
-import io.cordon.protocol.Roster;
-import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.execution.ChangeHeads;
 import io.cordon.execution.ObjectState;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeBlock;
-import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.replica.changes.ChainWalk.Position;
@@ -20,10 +18,8 @@ import io.cordon.replica.store.DiskQueue;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the retained chains of the objects of the host's copies complete. Otherwise moves, lost disks and
- * damage would erode the history. It walks a chain backwards from the head in the copy's state, so
- * it trusts no peer, and copies the blocks that the host lacks.
+ * Keeps the retained chains of the objects of the host's copies complete. Otherwise moves, lost
+ * disks and damage would erode the history. It walks a chain backwards from the head in the copy's
+ * state, so it trusts no peer, and copies the blocks that the host lacks.
  */
 final class ChangeBackfill {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeBackfill.class);
@@ -111,9 +107,7 @@ final class ChangeBackfill {
       hosts.remove(host);
     }
     if (!blocks.isEmpty()) {
-      blocks
-          .reversed()
-          .forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
+      blocks.reversed().forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
       walk.sourceHosts.add(host);
       walk.checked = false;
       walk.readCount = 0;

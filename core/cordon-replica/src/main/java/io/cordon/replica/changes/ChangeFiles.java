@@ -58,7 +58,10 @@ final class ChangeFiles {
   /** A host with over a quarter of the capacity unused copies deleted blocks again. */
   private static final int REFILLED_SPACE_DIVISOR = 4;
 
-  /** To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. {@code refillCount} counts the deletions whose blocks it must copy again. */
+  /**
+   * To stay within its capacity, the host has deleted blocks up to {@code evictionTimeMs}. {@code
+   * refillCount} counts the deletions whose blocks it must copy again.
+   */
   record Usage(long fileBytes, boolean exceedsCapacity, long evictionTimeMs, int refillCount) {}
 
   /** A block, and where it was found. */

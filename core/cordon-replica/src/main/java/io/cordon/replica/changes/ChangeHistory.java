@@ -1,6 +1,5 @@
 package io.cordon.replica.changes;
 
-import java.util.List;
 import io.cordon.protocol.Downtimes;
 import io.cordon.protocol.EncodedBlock;
 import io.cordon.protocol.Roster;
@@ -19,13 +18,13 @@ import io.cordon.replica.proto.ChangeStatus;
 import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.DiskPressure;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Stores the blocks that a host computes, and serves them to consumers and new holders. */
 public final class ChangeHistory {
@@ -192,7 +191,10 @@ public final class ChangeHistory {
     if (!context.clusterState.isInitialized()
         || !context.cluster.isKnownObject(path.getObject())
         || path.getDigest().size() != Digests.DIGEST_BYTES
-        || !Views.isPlacedOn(context.clusterState.getGroup(context.clusterState.getShardMap().getShardOf(path.getObject())), host)) {
+        || !Views.isPlacedOn(
+            context.clusterState.getGroup(
+                context.clusterState.getShardMap().getShardOf(path.getObject())),
+            host)) {
       return;
     }
     Roster roster = context.clusterState.getRoster();

@@ -30,8 +30,8 @@ final class ChangeStatusPoller {
   private static final int MAX_OPEN_REQUESTS = 32;
 
   /**
-   * A holder is ignored for a shard after this many requests for its missing report. A report
-   * does not reset the count, or hostile holders could omit theirs in turn for ever.
+   * A holder is ignored for a shard after this many requests for its missing report. A report does
+   * not reset the count, or hostile holders could omit theirs in turn for ever.
    */
   private static final int MAX_UNANSWERED_REQUESTS = 4;
 
@@ -105,8 +105,8 @@ final class ChangeStatusPoller {
   }
 
   /**
-   * Returns the shards to wait for, and asks their holders. Those can be all shards, because a
-   * disk can be old, or lost before an earlier start. After a lost disk, the host completes its own
+   * Returns the shards to wait for, and asks their holders. Those can be all shards, because a disk
+   * can be old, or lost before an earlier start. After a lost disk, the host completes its own
    * copies in any case. At its first start, it waits only for shards that it is copying.
    */
   BitSet findAwaitedShards(Map<Integer, ReplicaStatus> localCopiesByShard, boolean isDiskLost) {
@@ -147,7 +147,8 @@ final class ChangeStatusPoller {
   }
 
   private boolean isStored(int shard, ReplicaStatus local) {
-    Map<Integer, ReplicaStatus> copiesByHost = new TreeMap<>(Map.of(context.localHost, trimStatus(local)));
+    Map<Integer, ReplicaStatus> copiesByHost =
+        new TreeMap<>(Map.of(context.localHost, trimStatus(local)));
     boolean lacksAnswer = false;
     for (int host : listPlacedHosts(context, shard)) {
       Peer peer = getPeer(host);
@@ -155,8 +156,7 @@ final class ChangeStatusPoller {
         copiesByHost.put(host, copy);
       } else if (host != context.localHost) {
         peer.unreportedShards.set(shard);
-        lacksAnswer |=
-            peer.requestCountsByShard.getOrDefault(shard, 0) <= MAX_UNANSWERED_REQUESTS;
+        lacksAnswer |= peer.requestCountsByShard.getOrDefault(shard, 0) <= MAX_UNANSWERED_REQUESTS;
       }
     }
     Roster roster = context.clusterState.getRoster();

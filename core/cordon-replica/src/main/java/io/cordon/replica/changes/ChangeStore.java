@@ -1,7 +1,7 @@
 package io.cordon.replica.changes;
 
-import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
@@ -201,7 +201,10 @@ final class ChangeStore {
           // After a start, a check can precede the first write and the first maintenance.
           usage =
               new ChangeFiles.Usage(
-                  usage.fileBytes(), usage.exceedsCapacity(), check.evictionTimeMs, usage.refillCount());
+                  usage.fileBytes(),
+                  usage.exceedsCapacity(),
+                  check.evictionTimeMs,
+                  usage.refillCount());
           onSuccess.accept(check.block);
         },
         error -> {

@@ -1,12 +1,12 @@
 package io.cordon.replica.changes;
 
-import io.cordon.protocol.ObjectSet;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.replica.proto.ChangeRun;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,7 +68,8 @@ final class RunBuffer {
     return copiedRunsByObject.keySet().stream().anyMatch(objects::contains)
         || executedRunsByObject.entrySet().stream()
             .anyMatch(
-                runs -> runs.getValue().firstHeight <= maxHeight && objects.contains(runs.getKey()));
+                runs ->
+                    runs.getValue().firstHeight <= maxHeight && objects.contains(runs.getKey()));
   }
 
   Stream<ChangeRun> streamRuns(int object) {

@@ -448,7 +448,7 @@ final class ShardEndorser {
     copy = copy != null || execution.copy().baseHeight() == height ? execution.copy() : null;
     context.metrics.endorsedHeights.accept(1);
     batches.storeExecuted(Objects.requireNonNull(chain.findEntry(height)), execution.batch());
-    execution.changeBlocks().forEach(changes::recordBlock);
+    changes.recordBlocks(shard, execution.changeBlocks());
     while (findProofKey(height) instanceof Key duplicate) {
       removeProof(duplicate);
     }

@@ -2,18 +2,14 @@ package io.cordon.operations.change;
 
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
-import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/**
- * Waits until the hosts have synced a certified state with a change, for a stale backup.
- */
+/** Waits until the hosts have synced a certified state with a change, for a stale backup. */
 record ChangePropagation(CordonClient client, Consumer<String> progress) {
   /** Bounds the delay that a hostile host, or one without a running standby, can cause. */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -40,7 +36,10 @@ record ChangePropagation(CordonClient client, Consumer<String> progress) {
     Roster roster = state.getRoster();
     return client.queryHosts(HOST_TIMEOUT_MS).entrySet().stream()
         .filter(entry -> roster.isKnownHost(entry.getKey()))
-        .filter(entry -> entry.getValue().getStateProofOutdated() || entry.getValue().getCommitIndex() < state.getStatement().getCommitIndex())
+        .filter(
+            entry ->
+                entry.getValue().getStateProofOutdated()
+                    || entry.getValue().getCommitIndex() < state.getStatement().getCommitIndex())
         .map(entry -> roster.getHost(entry.getKey()).getName())
         .toList();
   }

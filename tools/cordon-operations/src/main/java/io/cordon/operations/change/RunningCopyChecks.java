@@ -120,9 +120,10 @@ public final class RunningCopyChecks {
       RestoreObject restore = action.getRestoreObject();
       if (restore.hasBackupHeight()) {
         try {
-          NewerCopies.checkNoMember(context.shards().get(restore.getObject()).view());
-          NewerCopies.checkNoNewerCopy(
-              context.roster(), statuses, restore.getObject(), restore.getBackupHeight());
+          View view =
+              context.shards().get(context.findShardOf(restore.getObject()).orElseThrow()).view();
+          NewerCopies.checkNoMember(view);
+          NewerCopies.checkNoNewerCopy(context.roster(), statuses, view, restore.getBackupHeight());
         } catch (IOException e) {
           throw new InvalidMessageException(
               "a host has returned since 'cordon restore objects': %s",
