@@ -154,7 +154,6 @@ final class ChangeFiles {
       if (isEnlargedSince(previousCapacityBytes)) {
         evictionTimeMs = 0;
       }
-      long previousEvictionTimeMs = evictionTimeMs;
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       for (ChangeFile file : List.copyOf(files)) {
         long ageMs = file.isLoaded() ? logTimeMs - file.getNewestTimeMs() : uptimeMs;
@@ -164,10 +163,6 @@ final class ChangeFiles {
         }
       }
       deleteExcessFiles(store);
-      if (evictionTimeMs > previousEvictionTimeMs && hasRoomForDeletedBlocks()) {
-        evictionTimeMs = 0;
-        refillCount++;
-      }
       evictionFile.tryUpdateRecord(store, evictionTimeMs, capacityBytes, files);
       copiedOutputsByObject.values().removeIf(output -> isExpired(output, logTimeMs));
       Set<ChangeFile> openFiles =
@@ -203,13 +198,16 @@ final class ChangeFiles {
   private void deleteExcessFiles(StoreFiles store) throws IOException {
     long maxPartBytes = Math.min(MAX_FILE_BYTES, capacityBytes / MIN_FILE_COUNT) / MIN_FILE_COUNT;
     long splitBytes = 0;
+    boolean hasFailedSplit = false;
     while (exceedsCapacity()) {
       minExcessiveBytes = Math.min(minExcessiveBytes, countLoadedBytes());
       files.sort(Comparator.comparingLong(ChangeFile::getNewestTimeMs));
       ChangeFile oldest = files.getFirst();
       if (findFileToSplit(store, oldest, 2 * maxPartBytes) instanceof ChangeFile file) {
         if (splitBytes < MAX_FILE_BYTES) {
-          splitBytes += trySplitFile(store, file, maxPartBytes) ? file.getByteCount() : 0;
+          boolean isSplit = trySplitFile(store, file, maxPartBytes);
+          splitBytes += isSplit ? file.getByteCount() : 0;
+          hasFailedSplit |= !isSplit;
           continue;
         } else if (countLoadedBytes() - minExcessiveBytes <= capacityBytes / MIN_FILE_COUNT) {
           return;
@@ -223,6 +221,10 @@ final class ChangeFiles {
       evictionTimeMs = Math.max(evictionTimeMs, oldest.getNewestTimeMs());
     }
     minExcessiveBytes = Long.MAX_VALUE;
+    if (hasFailedSplit && hasRoomForDeletedBlocks()) {
+      evictionTimeMs = 0;
+      refillCount++;
+    }
   }
 
   /**

@@ -38,6 +38,12 @@ final class ChangeStatusPoller {
   /** A holder's disk can be replaced after its report, so a finished history counts this long. */
   private static final long MAX_STATUS_AGE_MS = 5_000;
 
+  /**
+   * This host awaits the gaps that it may fill for this long, which exceeds one turn of a search.
+   * It cannot deny a block while a change file is unreadable, so the wait needs a limit.
+   */
+  private static final long GAP_SOURCE_WAIT_MS = 75_000;
+
   private static final class Peer {
     final Map<Integer, ReplicaStatus> copiesByShard = new HashMap<>();
 
@@ -66,6 +72,7 @@ final class ChangeStatusPoller {
   private final ChangeHistoryWait wait = ChangeHistoryWait.createForReadiness();
   private final Map<Integer, Peer> peersByHost = new HashMap<>();
   private final BitSet storedShards = new BitSet();
+  private long gapWaitEndMs = Long.MAX_VALUE;
 
   ChangeStatusPoller(ReplicaContext context) {
     this.context = context;
@@ -98,7 +105,7 @@ final class ChangeStatusPoller {
         .setChangeHistoryValue(copy.getChangeHistoryValue())
         .setMissingChangeMs(copy.getMissingChangeMs())
         .addAllGapSourceHosts(
-            copy.getGapSourceHostsList().contains(context.localHost)
+            copy.getGapSourceHostsList().contains(context.localHost) && context.getNowMs() < gapWaitEndMs
                 ? List.of(context.localHost)
                 : List.of())
         .build();
@@ -112,6 +119,7 @@ final class ChangeStatusPoller {
   BitSet findAwaitedShards(Map<Integer, ReplicaStatus> localCopiesByShard, boolean isDiskLost) {
     boolean mayHaveLostCopies =
         isDiskLost || context.environment.getLogStorage().getOrigin() != Storage.Origin.FIRST_START;
+    gapWaitEndMs = Math.min(gapWaitEndMs, context.getNowMs() + GAP_SOURCE_WAIT_MS);
     BitSet awaitedShards = new BitSet();
     BitSet awaitedHosts = new BitSet();
     for (int shard = 0; shard < context.clusterState.getShardCount(); shard++) {
