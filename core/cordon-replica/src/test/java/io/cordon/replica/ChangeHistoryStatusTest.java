@@ -3,6 +3,7 @@ package io.cordon.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.fixtures.SimulatedChangeDisk;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
@@ -88,6 +89,28 @@ class ChangeHistoryStatusTest {
 
     host.setDiskCapacityBytes(3 * SMALL_DISK_BYTES);
     harness.waitUntil(this::isHistoryComplete, 30_000);
+  }
+
+  @Test
+  void aFileThatAFullDiskCannotSplitIsCopiedAgainUpToTheCapacity() {
+    harness.group.recordsChanges = true;
+    IntStream.range(0, 200)
+        .forEach(
+            _ ->
+                harness.waitForCount(
+                    harness.sendRequest(0, harness.createRequest(0, 0, "x".repeat(10_000)))));
+    harness.cluster.runForMs(11_000);
+    SimulatedChangeDisk disk = harness.getHost(HOST).getChangeDisk();
+    disk.capacityBytes = getFileBytes() * 3 / 4;
+    disk.files.setCapacityBytes(getFileBytes() * 5 / 4);
+
+    harness.waitUntil(() -> getFileBytes() < disk.capacityBytes / 2, 11_000);
+    harness.cluster.runForMs(300);
+    assertThat(isHistoryComplete()).isFalse();
+    harness.waitUntil(this::isHistoryComplete, 60_000);
+    harness.cluster.runForMs(30_000);
+
+    assertThat(getFileBytes()).isBetween(disk.capacityBytes * 3 / 4, disk.capacityBytes);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.cordon.operations;
 
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE;
 import static io.cordon.protocol.proto.ChangeHistoryState.CHANGE_HISTORY_STATE_UNSPECIFIED;
+import static java.util.Objects.requireNonNull;
 
 import io.cordon.protocol.ChangeHistoryWait;
 import io.cordon.protocol.ObjectSet;
@@ -46,10 +47,7 @@ public final class ChangeHistoryCheck {
               objects.getFirstObject(),
               reason,
               hosts.size(),
-              hosts.stream()
-                  .limit(MAX_NAMED_HOSTS)
-                  .map(host -> roster.getHost(host).getName())
-                  .collect(Collectors.joining(" ")));
+              formatNames(roster, hosts));
     }
   }
 
@@ -61,10 +59,28 @@ public final class ChangeHistoryCheck {
     this.isCheckedObject = isCheckedObject;
   }
 
-  /** Returns nothing if the history is stored without the hosts that match {@code isLeaving}. */
+  /** As the other {@code listBlockers}, while no host is leaving. */
   public List<String> listBlockers(
-      Roster roster, List<View> views, Map<Integer, HostStatus> statuses, IntPredicate isLeaving) {
-    Blocker copying = findCopyingHosts(roster, groupCopies(views, statuses, isLeaving.negate()));
+      Roster roster, List<View> views, Map<Integer, HostStatus> statuses, IntPredicate isIgnored) {
+    return listBlockers(roster, views, statuses, isIgnored, /* isLeaving= */ _ -> false);
+  }
+
+  /**
+   * Returns nothing if the history is stored without the hosts that match {@code isIgnored} or
+   * {@code isLeaving}. Each host that answers and is not ignored must have denied each gap.
+   */
+  public List<String> listBlockers(
+      Roster roster,
+      List<View> views,
+      Map<Integer, HostStatus> statuses,
+      IntPredicate isIgnored,
+      IntPredicate isLeaving) {
+    Blocker copying =
+        findCopyingHosts(
+            roster,
+            groupCopies(views, statuses, isLeaving.or(isIgnored).negate()),
+            host ->
+                roster.isActiveHost(host) && statuses.containsKey(host) && !isIgnored.test(host));
     return copying.shards.isEmpty()
         ? List.of()
         : List.of(
@@ -92,7 +108,7 @@ public final class ChangeHistoryCheck {
     Map<Integer, Map<Integer, ReplicaStatus>> removedCopies =
         groupCopies(views, statuses, isRemoved);
     removedCopies.keySet().forEach(shard -> copiesByShard.putIfAbsent(shard, Map.of()));
-    Blocker copying = findCopyingHosts(roster, copiesByShard);
+    Blocker copying = findCopyingHosts(roster, copiesByShard, /* isGapSource= */ _ -> false);
     copiesByShard.values().removeIf(copies -> ChangeHistoryWait.hasCorrectCopy(roster, copies));
 
     List<Integer> silentHosts = listActiveHosts(roster, host -> !statuses.containsKey(host));
@@ -138,13 +154,39 @@ public final class ChangeHistoryCheck {
     return ObjectSet.ofBits(objects);
   }
 
+  /** Either a holder or the source of its gap can be hostile, so the blocker names both. */
   private Blocker findCopyingHosts(
-      Roster roster, Map<Integer, Map<Integer, ReplicaStatus>> copiesByShard) {
+      Roster roster,
+      Map<Integer, Map<Integer, ReplicaStatus>> copiesByShard,
+      IntPredicate isGapSource) {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    return createBlocker(
-        "is being copied to",
-        copiesByShard,
-        (shard, copies) -> wait.listAwaitedHosts(roster, shard, copies, nowMs));
+    SortedSet<Integer> sources = new TreeSet<>();
+    Blocker blocker =
+        createBlocker(
+            "is being copied to",
+            copiesByShard,
+            (shard, reports) -> {
+              Map<Integer, ReplicaStatus> copies = new HashMap<>(reports);
+              copies.replaceAll((_, copy) -> ChangeHistoryWait.retainGapSources(copy, isGapSource));
+              List<Integer> hosts = wait.listAwaitedHosts(roster, shard, copies, nowMs);
+              hosts.forEach(
+                  host -> sources.addAll(requireNonNull(copies.get(host)).getGapSourceHostsList()));
+              return hosts;
+            });
+    return sources.isEmpty()
+        ? blocker
+        : new Blocker(
+            "has a gap that hosts %s have not denied, and %s"
+                .formatted(formatNames(roster, sources), blocker.reason),
+            blocker.shards,
+            blocker.hosts);
+  }
+
+  private static String formatNames(Roster roster, SortedSet<Integer> hosts) {
+    return hosts.stream()
+        .limit(MAX_NAMED_HOSTS)
+        .map(host -> roster.getHost(host).getName())
+        .collect(Collectors.joining(" "));
   }
 
   /** Returns the hosts of a shard's members, learners and successors. */

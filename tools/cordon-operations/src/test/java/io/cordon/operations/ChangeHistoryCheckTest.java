@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ChangeHistoryWait;
-import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.HostStatus;
@@ -98,6 +96,24 @@ class ChangeHistoryCheckTest {
     listAwaitedHosts(Duration.ZERO);
 
     assertThat(listAwaitedHosts(Duration.ofDays(2))).containsExactly(getHost(0));
+  }
+
+  @Test
+  void theSourceOfAGapIsAwaitedWhileItAnswersAndIsNotIgnored() {
+    int source = getHost(5);
+    List<View> views = List.of(View.getDefaultInstance());
+    setState(CHANGE_HISTORY_STATE_UNAVAILABLE, 1, 2);
+    copiesByHost.replaceAll((_, copy) -> copy.toBuilder().addGapSourceHosts(source).build());
+    Map<Integer, HostStatus> statuses = createStatuses();
+    ChangeHistoryCheck check = new ChangeHistoryCheck(_ -> true);
+
+    assertThat(check.listBlockers(roster, views, statuses, _ -> false, host -> host == source))
+        .singleElement()
+        .asString()
+        .contains("a gap that hosts " + getHostName(5) + " have not denied");
+    assertThat(check.listBlockers(roster, views, statuses, host -> host == source)).isEmpty();
+    statuses.remove(source);
+    assertThat(check.listBlockers(roster, views, statuses, _ -> false)).isEmpty();
   }
 
   @Test

@@ -105,7 +105,8 @@ final class ChangeStatusPoller {
         .setChangeHistoryValue(copy.getChangeHistoryValue())
         .setMissingChangeMs(copy.getMissingChangeMs())
         .addAllGapSourceHosts(
-            copy.getGapSourceHostsList().contains(context.localHost) && context.getNowMs() < gapWaitEndMs
+            copy.getGapSourceHostsList().contains(context.localHost)
+                    && context.getNowMs() < gapWaitEndMs
                 ? List.of(context.localHost)
                 : List.of())
         .build();

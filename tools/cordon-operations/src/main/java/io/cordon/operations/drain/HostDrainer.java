@@ -141,11 +141,13 @@ public record HostDrainer(
                 placement.computeRanking(
                     initialShards.getShardOf(Views.getObjects(views.get(shard)).getFirstObject()),
                     state.getRoster().getDomainCount()));
-    List<Integer> skippedHosts = new ArrayList<>(stoppingHosts);
-    skippedHosts.addAll(state.getGlobalState().getDrainingHostsList());
-    ignoredHostNames.forEach(name -> state.getRoster().findHost(name).ifPresent(skippedHosts::add));
+    List<Integer> leavingHosts = new ArrayList<>(stoppingHosts);
+    leavingHosts.addAll(state.getGlobalState().getDrainingHostsList());
+    List<Integer> ignoredHosts = new ArrayList<>();
+    ignoredHostNames.forEach(name -> state.getRoster().findHost(name).ifPresent(ignoredHosts::add));
     List<String> historyBlockers =
-        history.listBlockers(state.getRoster(), views, statuses, skippedHosts::contains);
+        history.listBlockers(
+            state.getRoster(), views, statuses, ignoredHosts::contains, leavingHosts::contains);
     return permanent.isEmpty()
         ? new Blockers(
             Stream.concat(
