@@ -94,11 +94,7 @@ class ChangeHistoryStatusTest {
   @Test
   void aFileThatAFullDiskCannotSplitIsCopiedAgainUpToTheCapacity() {
     harness.group.recordsChanges = true;
-    IntStream.range(0, 200)
-        .forEach(
-            _ ->
-                harness.waitForCount(
-                    harness.sendRequest(0, harness.createRequest(0, 0, "x".repeat(10_000)))));
+    writeLargeBlocks(/* batchCount= */ 160);
     harness.cluster.runForMs(11_000);
     SimulatedChangeDisk disk = harness.getHost(HOST).getChangeDisk();
     disk.capacityBytes = getFileBytes() * 3 / 4;

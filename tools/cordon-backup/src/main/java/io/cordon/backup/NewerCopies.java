@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Keeps a restore from discarding writes that a running host still has. */
 public final class NewerCopies {
@@ -21,11 +19,6 @@ public final class NewerCopies {
     return view.getObjectRangesCount() == 0
         ? "object " + view.getShard()
         : "shard %d (objects %s)".formatted(view.getShard(), Views.getObjects(view));
-  }
-
-  /** Returns a value for {@code --object}. */
-  static String formatObjects(IntStream objects) {
-    return objects.mapToObj(String::valueOf).collect(Collectors.joining(","));
   }
 
   /** A member shows that the group can recover without a backup. */
@@ -64,7 +57,7 @@ public final class NewerCopies {
                   describeShard(view),
                   backupHeight,
                   heightsByHost,
-                  formatObjects(Views.getObjects(view).streamObjects()),
+                  Views.getObjects(view),
                   String.join(",", heightsByHost.keySet()),
                   replayingHosts.isEmpty()
                       ? ""

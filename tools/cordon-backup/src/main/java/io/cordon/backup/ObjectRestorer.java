@@ -8,6 +8,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.manager.HostDirectory;
 import io.cordon.manager.StateFile;
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.files.DurableFiles;
@@ -19,9 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -71,18 +72,15 @@ public record ObjectRestorer(
   /**
    * A restore replaces a shard's whole state, so operators must name every object that it affects.
    */
-  static List<Integer> listShards(ShardMap map, List<Integer> objects) {
+  private static List<Integer> listShards(ShardMap map, List<Integer> objects) {
     List<Integer> shards = objects.stream().map(map::getShardOf).distinct().toList();
-    Set<Integer> namedObjects = Set.copyOf(objects);
-    String otherObjects =
-        NewerCopies.formatObjects(
-            shards.stream()
-                .flatMapToInt(shard -> map.getObjects(shard).streamObjects())
-                .filter(object -> !namedObjects.contains(object))
-                .sorted());
+    BitSet otherObjects = new BitSet();
+    shards.forEach(shard -> otherObjects.or(map.getObjects(shard).toBits()));
+    objects.forEach(otherObjects::clear);
     if (!otherObjects.isEmpty()) {
       throw new IllegalArgumentException(
-          "a restore replaces every object of a shard, so --object must also name " + otherObjects);
+          "a restore replaces every object of a shard, so --object must also name "
+              + ObjectSet.ofBits(otherObjects));
     }
     return shards;
   }

@@ -1,6 +1,7 @@
 package io.cordon.cli;
 
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.setup.ObjectLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,17 +11,18 @@ import picocli.CommandLine.Option;
 final class ObjectOptions {
   @Option(
       names = "--object",
-      split = ",",
-      paramLabel = "N",
+      paramLabel = "LIST",
       description =
-          "Only these objects of the backup. 'restore objects' requires it; elsewhere the default is all.")
-  List<Integer> objects = new ArrayList<>();
+          "Only these objects of the backup, such as 0-14,17. 'restore objects' requires it; elsewhere the default is all.")
+  List<String> objects = new ArrayList<>();
 
   List<Integer> listObjects(ClusterIdentity cluster) {
-    objects.forEach(object -> checkObject(cluster, object));
     return objects.isEmpty()
         ? IntStream.range(0, cluster.getObjectCount()).boxed().toList()
-        : objects.stream().distinct().toList();
+        : ObjectLists.parseObjects("--object", String.join(",", objects), cluster.getObjectCount())
+            .streamObjects()
+            .boxed()
+            .toList();
   }
 
   static void checkObject(ClusterIdentity cluster, int object) {

@@ -98,7 +98,7 @@ class ShardRestoreIT {
     String restore = "restore objects GENESIS --backup @backup --archive @archive --output @change";
     assertThat(runCommand(2, restore + " --object 0,2,3").error()).contains("must also name 1,4");
 
-    String messages = runCommand(0, restore + " --object 0,1,2,3,4").error();
+    String messages = runCommand(0, restore + " --object 0-4").error();
 
     Path stateDirectory =
         Files.createDirectories(cluster.getHostDirectory("d00-h00").resolve("initial-state"));
