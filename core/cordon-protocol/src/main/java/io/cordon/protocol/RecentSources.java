@@ -2,7 +2,7 @@ package io.cordon.protocol;
 
 import java.util.Arrays;
 
-/** Finds the sources that send a large share of one object's requests. They are shed first. */
+/** Finds the sources that send a large share of one shard's requests. They are shed first. */
 public final class RecentSources {
   private static final int SAMPLE_COUNT = 128;
   private static final int MIN_DOMINANT_COUNT = 20;
@@ -37,6 +37,10 @@ public final class RecentSources {
       weight += sources[index] == source ? weights[index] : 0;
     }
     return weight;
+  }
+
+  double getShare(long source) {
+    return (double) getWeight(source) / totalWeight;
   }
 
   public boolean isDominant(long source) {

@@ -51,11 +51,27 @@ final class OverloadScript {
 
   OverloadScript(
       int domainCount, long seed, int cpuSlowdown, long executionCostNs, int roundIntervalMs) {
+    this(domainCount, seed, cpuSlowdown, executionCostNs, roundIntervalMs, /* shardCount= */ 0);
+  }
+
+  /** Returns a script of seven domains whose objects are all in one shard. */
+  static OverloadScript createWithOneShard(long seed) {
+    return new OverloadScript(7, seed, 1, EXECUTION_COST_NS, 50, /* shardCount= */ 1);
+  }
+
+  private OverloadScript(
+      int domainCount,
+      long seed,
+      int cpuSlowdown,
+      long executionCostNs,
+      int roundIntervalMs,
+      int shardCount) {
     CoreLogging.disableLogging();
     TestCluster cluster =
         TestCluster.newBuilder()
             .setDomains(domainCount, 1)
             .setObjects(OBJECT_COUNT, 7)
+            .setShardCount(shardCount)
             .setClientCount(CLIENT_COUNT + 1)
             .customizeGenesis(
                 genesis -> genesis.getClientsBuilder(RATE_LIMITED_CLIENT).setRateLimit(RATE_LIMIT))

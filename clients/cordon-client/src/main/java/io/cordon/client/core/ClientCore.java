@@ -153,7 +153,9 @@ public final class ClientCore {
     }
     long nowMs = environment.getMonotonicTimeMs();
     int shard = tracker.getShardMap().getShardOf(request.getRequest().getObject());
-    SendWindow window = pushback.selectWindow(shard, request.getRequest().getClient());
+    SendWindow window =
+        pushback.selectWindow(
+            shard, tracker.getShardMap().getObjects(shard).getObjectCount(), request.getRequest());
     if (!window.tryAcquireCredit(nowMs)) {
       callback.accept(
           PendingRequest.createBackoff(

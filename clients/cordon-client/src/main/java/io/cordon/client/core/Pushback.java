@@ -2,12 +2,16 @@ package io.cordon.client.core;
 
 import io.cordon.protocol.LruCache;
 import io.cordon.protocol.RecentSources;
+import io.cordon.protocol.RequestPriority;
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.RefusalReason;
+import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.View;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 
@@ -36,7 +40,8 @@ final class Pushback {
     }
   }
 
-  private record Windows(RecentSources clients, SendWindow ordinary, SendWindow dominant) {}
+  private record Windows(
+      RecentSources clients, RecentSources objects, List<SendWindow> byPriority) {}
 
   private record Backlog(long reportTimeMs, long endTimeMs) {}
 
@@ -51,19 +56,23 @@ final class Pushback {
     spareCredits = new TokenBucket(SPARE_CREDITS_PER_SECOND, SPARE_CREDITS_PER_SECOND, nowMs);
   }
 
-  /**
-   * Records a new request. As at the proposers, dominant clients do not share the others' limit.
-   */
-  SendWindow selectWindow(int shard, int client) {
+  /** Records a new request to a shard of {@code objectCount} objects. */
+  SendWindow selectWindow(int shard, int objectCount, Request request) {
     Windows windows =
         windowsByShard.computeIfAbsent(
             shard,
             _ ->
                 new Windows(
                     new RecentSources(),
-                    new SendWindow(spareCredits),
-                    new SendWindow(spareCredits)));
-    return windows.clients().recordRequest(client) ? windows.dominant() : windows.ordinary();
+                    new RecentSources(),
+                    Arrays.stream(RequestPriority.values())
+                        .map(_ -> new SendWindow(spareCredits))
+                        .toList()));
+    RequestPriority priority =
+        windows.clients().recordRequest(request.getClient())
+            ? RequestPriority.DOMINANT_CLIENT
+            : RequestPriority.classifyObject(windows.objects(), request.getObject(), objectCount);
+    return windows.byPriority().get(priority.ordinal());
   }
 
   void recordRefusal(RefusalReason reason, PendingRequest pending, int host, long nowMs) {
@@ -101,7 +110,7 @@ final class Pushback {
 
   boolean isShedding(int shard, long nowMs) {
     return windowsByShard.get(shard) instanceof Windows windows
-        && (windows.ordinary().isShedding(nowMs) || windows.dominant().isShedding(nowMs));
+        && windows.byPriority().stream().anyMatch(window -> window.isShedding(nowMs));
   }
 
   boolean isRefusing(RefusalReason reason, PendingRequest pending, int host, long nowMs) {

@@ -1,17 +1,21 @@
 package io.cordon.replica.ordering;
 
+import io.cordon.protocol.RecentSources;
+import io.cordon.protocol.RequestPriority;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.ClientCall.Rejection;
 import io.cordon.replica.ordering.CreditWindow.Target;
 import io.cordon.replica.ordering.WaitingCalls.Waiter;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
  * The admission policy of one proposer; see docs/overload.md. A call waits here, before its
- * signature check, until the {@link CreditWindow} has room. The calls of dominant sources have a
- * lower priority and a queue of their own, so their overload refuses no other call.
+ * signature check, until the {@link CreditWindow} has room. Each {@link RequestPriority} has a
+ * queue of its own.
  */
 public final class AdmissionQueue {
   public static final Rejection OVERLOADED =
@@ -43,8 +47,11 @@ public final class AdmissionQueue {
   private final LongSupplier localDelayMs;
   private final CreditWindow window;
   private final DominantSenders senders = new DominantSenders();
-  private final WaitingCalls ordinaryCalls;
-  private final WaitingCalls dominantCalls;
+  private final RecentSources recentObjects = new RecentSources();
+
+  /** By the ordinal of their priority. */
+  private final List<WaitingCalls> queues;
+
   private int unverifiedCount;
   private long lastBacklogMs = Long.MIN_VALUE / 2;
   private long lastLongBacklogMs = Long.MIN_VALUE / 2;
@@ -55,8 +62,10 @@ public final class AdmissionQueue {
     this.context = context;
     this.localDelayMs = localDelayMs;
     window = new CreditWindow(context);
-    ordinaryCalls = new WaitingCalls(context, window);
-    dominantCalls = new WaitingCalls(context, window);
+    queues =
+        Arrays.stream(RequestPriority.values())
+            .map(_ -> new WaitingCalls(context, window))
+            .toList();
   }
 
   /** Either refuses {@code call} or runs {@code onAdmitted}, now or later. */
@@ -65,8 +74,7 @@ public final class AdmissionQueue {
       sendRefusal(call, OVERLOADED);
       return;
     }
-    WaitingCalls queue = senders.recordArrival(source, call) ? dominantCalls : ordinaryCalls;
-
+    WaitingCalls queue = queues.get(selectPriority(source, call).ordinal());
     queue.addCall(source, call, onAdmitted);
     admitCalls();
     queue.evictExcessCalls();
@@ -88,14 +96,18 @@ public final class AdmissionQueue {
   /** Admits as many calls as have credits. Call it when calls have been answered. */
   void admitCalls() {
     if (getWaitingCount() > 0 && localDelayMs.getAsLong() < MAX_LOCAL_DELAY_MS) {
-      if (context.getNowMs() - dominantCalls.lastAdmissionMs >= STALL_INTERVAL_MS
-          && ordinaryCalls.lastAdmissionMs > dominantCalls.lastAdmissionMs) {
-        // Dominant sources do not starve.
-        admitCalls(dominantCalls, 1);
+      for (WaitingCalls queue : queues) {
+        // Lower priorities do not starve.
+        if (context.getNowMs() - queue.lastAdmissionMs >= STALL_INTERVAL_MS
+            && getLastAdmissionMsAbove(queue) > queue.lastAdmissionMs) {
+          admitCalls(queue, 1);
+        }
       }
-      admitCalls(ordinaryCalls, countAdmissibleCredits(ordinaryCalls));
-      if (ordinaryCalls.getCallCount() == 0) {
-        admitCalls(dominantCalls, countAdmissibleCredits(dominantCalls));
+      for (WaitingCalls queue : queues) {
+        admitCalls(queue, countAdmissibleCredits(queue));
+        if (queue.getCallCount() > 0) {
+          break;
+        }
       }
     }
     window.setBacklogged(getWaitingCount() > 0 || isOverloaded());
@@ -109,8 +121,7 @@ public final class AdmissionQueue {
     if (localDelayMs.getAsLong() >= MAX_LOCAL_DELAY_MS) {
       lastLongBacklogMs = nowMs;
     }
-    ordinaryCalls.handleTick(this::isBusy);
-    dominantCalls.handleTick(this::isBusy);
+    queues.forEach(queue -> queue.handleTick(this::isBusy));
     admitCalls();
   }
 
@@ -121,17 +132,43 @@ public final class AdmissionQueue {
 
   /** Refuses every waiting call, because this copy cannot propose. */
   void refuseCalls(Rejection rejection) {
-    ordinaryCalls.refuseOldest(_ -> true, rejection);
-    dominantCalls.refuseOldest(_ -> true, rejection);
+    queues.forEach(queue -> queue.refuseOldest(_ -> true, rejection));
     window.setBacklogged(false);
   }
 
   public int getWaitingCount() {
-    return ordinaryCalls.getCallCount() + dominantCalls.getCallCount();
+    int callCount = 0;
+    for (WaitingCalls queue : queues) {
+      callCount += queue.getCallCount();
+    }
+    return callCount;
   }
 
   public boolean isOverloaded() {
-    return ordinaryCalls.isOverloaded() || dominantCalls.isOverloaded();
+    for (WaitingCalls queue : queues) {
+      if (queue.isOverloaded()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private RequestPriority selectPriority(long source, ClientCall call) {
+    return senders.recordArrival(source, call)
+        ? RequestPriority.DOMINANT_CLIENT
+        : RequestPriority.classifyObject(
+            recentObjects,
+            call.request.getRequest().getObject(),
+            context.clusterState.getShardMap().getObjects(call.getShard()).getObjectCount());
+  }
+
+  /** Returns when a call of a higher priority than that of {@code queue} was last admitted. */
+  private long getLastAdmissionMsAbove(WaitingCalls queue) {
+    long timeMs = Long.MIN_VALUE / 2;
+    for (int index = queues.indexOf(queue) - 1; index >= 0; index--) {
+      timeMs = Math.max(timeMs, queues.get(index).lastAdmissionMs);
+    }
+    return timeMs;
   }
 
   private void admitCalls(WaitingCalls queue, int maxCredits) {
@@ -150,8 +187,7 @@ public final class AdmissionQueue {
    * repeats, clients could not leave a slow proposer.
    */
   private boolean hasIdleCapacity() {
-    return !ordinaryCalls.isCongested()
-        && !dominantCalls.isCongested()
+    return queues.stream().noneMatch(WaitingCalls::isCongested)
         && !(context.load.isSaturated() || (isSaturated() && context.load.isMostlyExecuting()))
         && !window.isBlocked();
   }
@@ -187,11 +223,12 @@ public final class AdmissionQueue {
     }
     // Dominant sources yield first, also to the ordinary calls of the host's other shards.
     boolean yields =
-        queue == dominantCalls
+        queue == queues.getLast()
             ? queue.isShort()
                 || (isSaturated()
-                    && context.getNowMs() - ordinaryCalls.lastAdmissionMs < BACKLOG_HOLD_MS)
-            : queue.isOverloaded() || (queue.isShort() && dominantCalls.getCallCount() == 0);
+                    && context.getNowMs() - getLastAdmissionMsAbove(queue) < BACKLOG_HOLD_MS)
+            : queue.isOverloaded()
+                || (queue.isShort() && queue.getCallCount() == getWaitingCount());
     return yields || context.getNowMs() - lastLongBacklogMs < BACKLOG_HOLD_MS
         ? Target.OVERLOAD
         : Target.BUSY;
