@@ -15,6 +15,12 @@ final class ReplayOrder {
 
   private final List<Replica> recoveredCopies = new ArrayList<>();
 
+  private final ReplayPacer pacer;
+
+  ReplayOrder(ReplayPacer pacer) {
+    this.pacer = pacer;
+  }
+
   void addCopies(List<Replica> copies) {
     recoveredCopies.addAll(copies);
   }
@@ -24,7 +30,7 @@ final class ReplayOrder {
     recoveredCopies.removeIf(
         copy -> copy.execution.hasReachedCatchUpHeight() || !copies.contains(copy));
     recoveredCopies.sort(Comparator.comparing(copy -> !copy.role.isMember()));
-    List<Replica> waitingCopies = new ArrayList<>();
+    List<Replica> waitingCopies = new ArrayList<>(pacer.selectPausedCopies(copies));
     long heightCount = 0;
     for (Replica copy : recoveredCopies) {
       if (heightCount >= MAX_CONCURRENT_HEIGHTS) {

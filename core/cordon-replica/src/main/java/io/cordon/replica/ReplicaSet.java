@@ -41,7 +41,7 @@ final class ReplicaSet {
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
   private final MemoryPolicy memory;
-  private final ReplayOrder replayOrder = new ReplayOrder();
+  private final ReplayOrder replayOrder;
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByShard = new TreeMap<>();
@@ -68,6 +68,7 @@ final class ReplicaSet {
     changes = ChangeSources.createHistory(context, this);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     memory = new MemoryPolicy(context);
+    replayOrder = new ReplayOrder(new ReplayPacer(context));
     storedResults = new StoredResultLimit(context, this);
   }
 

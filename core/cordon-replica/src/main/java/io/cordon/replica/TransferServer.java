@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.Member;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.TransferPacer.Priority;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.HistoryRequest;
@@ -20,7 +21,6 @@ import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.StateImport;
 import io.cordon.replica.transfer.HistoryFetcher;
 import io.cordon.replica.transfer.TransferQuotas;
-import io.cordon.replica.transfer.TransferQuotas.Purpose;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,7 +94,7 @@ final class TransferServer {
           && !request.getPinOnly()
           && quotas.tryAdmitChunk(
               requester,
-              reported != null ? Purpose.VACANCY : getPurpose(group, requester),
+              reported == null && isPaced(group, requester),
               reported != null || RetirementPolicy.mayBeOnlySource(replica),
               state)) {
 
@@ -108,7 +108,7 @@ final class TransferServer {
         return;
       }
     }
-    if (!request.getPinOnly()) {
+    if (!request.getPinOnly() || request.getIndex() > 0) {
       sendReply(host, reply.setStateMissing(!mayHaveState));
     }
   }
@@ -161,15 +161,11 @@ final class TransferServer {
     return member != null && height <= member.getJoinHeight() ? member : null;
   }
 
-  private static Purpose getPurpose(Group group, Member requester) {
-    if (!group.getCandidatesList().contains(requester)) {
-      return Purpose.BACKGROUND;
-    }
-    if (group.getQuorumAtRisk()
-        || !group.getSpareReplicaIdsList().contains(requester.getReplicaId())) {
-      return Purpose.VACANCY;
-    }
-    return group.getUrgent() ? Purpose.URGENT_LEARNER : Purpose.BACKGROUND;
+  /** After a split, a host copies a few pages of the parent's state from itself. */
+  private boolean isPaced(Group group, Member requester) {
+    return requester.getHost() != context.localHost
+        && !(group.getCandidatesList().contains(requester)
+            && Priority.getCandidatePriority(group, requester.getReplicaId()).fillsVacancy());
   }
 
   private void addEntries(

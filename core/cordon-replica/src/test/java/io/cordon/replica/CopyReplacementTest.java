@@ -134,8 +134,12 @@ class CopyReplacementTest {
     if (sender == HOST || receiver != HOST || channel != Channel.TRANSFER) {
       return true;
     }
-    if (Messages.parseTrusted(TransferMessage.parser(), frame).getChunkRepliesCount() == 0) {
+    TransferMessage message = Messages.parseTrusted(TransferMessage.parser(), frame);
+    if (message.getChunkRepliesCount() == 0) {
       return deliversHistory;
+    }
+    if (message.getChunkRepliesList().stream().allMatch(reply -> reply.getRequest().getPinOnly())) {
+      return deliversHistory || message.getEntriesCount() + message.getBatchesCount() == 0;
     }
     // As with a large state, the download lasts for several ticks.
     boolean due = harness.getTimeMs() >= nextChunkMs;

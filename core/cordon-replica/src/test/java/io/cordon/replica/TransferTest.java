@@ -160,6 +160,8 @@ class TransferTest {
 
   @Test
   void aDownloadThatASaturatedHostPacesKeepsItsCheckpointDespiteSilentSources() {
+    ObjectState state = createState(24_000);
+    harness = createHarness(state, host -> host < 5);
     harness.runLoad(0, 1_500);
     harness.group.listedCheckpointCount = 1;
     harness.group.movesReplica = true;
@@ -170,11 +172,11 @@ class TransferTest {
     harness.runLoad(0, 8_000);
     assertThat(harness.log.resignedIds).isEmpty();
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
-        .isLessThan(INITIAL_STATE.getByteCount());
+        .isBetween(16_000_000L, 22_000_000L);
     harness.getHost(CANDIDATE).setComputeLatency(Latency.ofMs(1, 1));
     harness.waitForJoin(CANDIDATE, 5_000);
     assertThat(harness.getMetric(CANDIDATE, "replica_transferred_bytes"))
-        .isLessThan(INITIAL_STATE.getByteCount() * 5 / 4);
+        .isLessThan(state.getByteCount() * 5 / 4);
   }
 
   @Test

@@ -35,6 +35,7 @@ final class SystemEnvironment implements Environment {
   private final Metrics metrics;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final IdleTime idleTime = new IdleTime();
   private final long originNs = System.nanoTime();
 
   SystemEnvironment(
@@ -74,6 +75,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public long getCpuTimeUs() {
     return TimeUnit.NANOSECONDS.toMicros(threads.getCurrentThreadCpuTime());
+  }
+
+  @Override
+  public long getIdleTimeMs() {
+    return idleTime.readIdleTimeMs();
   }
 
   @Override

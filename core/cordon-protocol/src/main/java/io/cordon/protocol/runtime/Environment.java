@@ -33,6 +33,14 @@ public interface Environment {
     return 0;
   }
 
+  /**
+   * Returns the sum of the times for which the process's processors were idle, from an arbitrary
+   * origin. It reads files, so sample it a few times a second at most.
+   */
+  default long getIdleTimeMs() {
+    return getMonotonicTimeMs() - getBusyTimeMs();
+  }
+
   /** Returns how many processors the process may use. It is constant. */
   default int getProcessorCount() {
     return 1;

@@ -36,12 +36,18 @@ public final class LoadMonitor {
   /** Keeps the first seconds of an overload from raising the base latency much. */
   private static final double MAX_BASE_STEP_MS = 200;
 
+  private static final long IDLE_SAMPLE_INTERVAL_MS = 500;
+
   private final Environment environment;
   private final Set<Object> backloggedQueues = new HashSet<>();
   private double baseLatencyMs;
   private double sampledMs;
   private long minLatencyMs = Long.MAX_VALUE;
   private long latencySampledAtMs = Long.MIN_VALUE / 2;
+
+  private long idleSampledAtMs;
+  private long idleTimeMs;
+  private double idleProcessorCount;
 
   private long dueMs;
   private long latestDelayMs;
@@ -55,6 +61,23 @@ public final class LoadMonitor {
   LoadMonitor(Environment environment) {
     this.environment = environment;
     executionChangedAtMs = environment.getMonotonicTimeMs();
+    idleSampledAtMs = executionChangedAtMs;
+    idleTimeMs = environment.getIdleTimeMs();
+  }
+
+  /**
+   * Returns how many processors were idle between the last two samples, less as work starts to
+   * wait, and 0 if the host is saturated. Only calls take samples.
+   */
+  public double getSpareProcessorCount() {
+    long elapsedMs = environment.getMonotonicTimeMs() - idleSampledAtMs;
+    if (elapsedMs >= IDLE_SAMPLE_INTERVAL_MS) {
+      long newIdleTimeMs = environment.getIdleTimeMs();
+      idleProcessorCount = (double) Math.max(0, newIdleTimeMs - idleTimeMs) / elapsedMs;
+      idleTimeMs = newIdleTimeMs;
+      idleSampledAtMs += elapsedMs;
+    }
+    return idleProcessorCount * Math.max(0, 1 - getSaturation());
   }
 
   /** Returns the latest sample, or the age of the pending one if that is greater. */

@@ -35,8 +35,8 @@ public final class CheckpointTracker {
   private static final long PIN_IDLE_MS = 5_000;
   private static final long MAX_PIN_MS = 120_000;
 
-  /** A download of 2.5 MB/s asks each of 20 sources for a chunk this often. */
-  private static final long PIN_MS_PER_SERVED_CHUNK = 4_000;
+  /** A download at the lowest paced rate asks each of 40 sources for a chunk this often. */
+  private static final long PIN_MS_PER_SERVED_CHUNK = 8_000;
 
   /** A slower download retains too much history. */
   private static final long MAX_PIN_MS_PER_CHUNK = 200;

@@ -41,7 +41,7 @@ public final class StateImport {
   /** Set by a task that fails. The tasks behind it run before the event loop learns of that. */
   private volatile boolean failed;
 
-  private int partCount;
+  private int unsavedPartCount;
   private int queuedPartCount;
   private volatile boolean ended;
 
@@ -85,6 +85,11 @@ public final class StateImport {
               .toList();
         },
         onWritten);
+  }
+
+  /** Makes the next part save the progress, so that a slow import loses little too. */
+  public void requestSave() {
+    unsavedPartCount = PARTS_PER_SAVE;
   }
 
   public boolean hasQueuedParts() {
@@ -136,7 +141,8 @@ public final class StateImport {
 
   private <T> void queuePart(DiskQueue.Task<T> step, Consumer<T> callback) {
     queuedPartCount++;
-    boolean savesProgress = ++partCount % PARTS_PER_SAVE == 0;
+    boolean savesProgress = ++unsavedPartCount >= PARTS_PER_SAVE;
+    unsavedPartCount = savesProgress ? 0 : unsavedPartCount;
     queueStep(
         () -> {
           T result = step.runTask();

@@ -1,5 +1,7 @@
 package io.cordon.replica.transfer;
 
+import static io.cordon.replica.transfer.ChunkSource.MAX_WINDOW;
+
 import com.google.protobuf.ByteString;
 import io.cordon.execution.NodePosition;
 import io.cordon.execution.ObjectState;
@@ -14,7 +16,6 @@ import io.cordon.replica.proto.ChunkRequest;
 import io.cordon.replica.proto.TransferMessage;
 import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.StateImport;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,19 +39,16 @@ import org.jspecify.annotations.Nullable;
  * is the root, and each reply reveals further ones.
  */
 final class StateDownload {
-  private static final int MAX_WINDOW = 4;
   private static final int MIN_WINDOW = 2;
 
   /** Chunks beyond what keeps the receiver busy only delay its other messages. */
   private static final int TOTAL_WINDOW = 8;
 
   private static final long MIN_HEDGE_DELAY_MS = 50;
-  private static final long MIN_REQUEST_TIMEOUT_MS = 1_000;
 
-  /** {@link #TOTAL_WINDOW} chunks take half of this at {@link #MIN_CHUNKS_PER_PERIOD}. */
-  private static final long MAX_REQUEST_TIMEOUT_MS = 8_000;
+  /** A source that does not answer takes a paced download's window for this long. */
+  private static final long MIN_OPEN_REQUEST_MS = 250;
 
-  private static final long REFUSAL_BACKOFF_MS = 20;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
   private static final int PROGRESS_PERIOD_TICKS = (int) (2_000 / ReplicaContext.TICK_MS);
   private static final int MIN_CHUNKS_PER_PERIOD = 4;
@@ -58,64 +56,11 @@ final class StateDownload {
   /** The first chunks of 20 sources share the link, and take 21 s together at 4 Mbit/s. */
   private static final int MAX_STALLED_PERIODS = 15;
 
-  /**
-   * Correct sources keep a checkpoint for at least this time. Later only hostile ones may have it.
-   */
-  private static final long MAX_SLOW_DOWNLOAD_MS = 120_000;
+  /** A source that has answered nothing for this long is not known to have the checkpoint. */
+  private static final long MAX_SILENCE_MS = 120_000;
 
   /** A source keeps the checkpoint for 5 s after a request, so this allows for a 2 s pause. */
   private static final long PIN_INTERVAL_MS = 2_000;
-
-  private static final class Source {
-    final int host;
-    final Map<Integer, Long> requestTimesMs = new HashMap<>();
-
-    /** When each request that has timed out was sent. Its reply may still be queued. */
-    final Map<Integer, Long> expiredRequestTimesMs = new HashMap<>();
-
-    int window = 1;
-    int verifyingCount;
-    int refusalCount;
-    long latencyMs;
-    long retryAtMs = NEVER_MS;
-    long requestedAtMs = NEVER_MS;
-    long pinnedAtMs = NEVER_MS;
-    boolean corrupt;
-    boolean lacksState;
-
-    /**
-     * Whether its last request was refused or timed out. It then cannot reserve one of the last
-     * chunks.
-     */
-    boolean failing;
-
-    Source(int host) {
-      this.host = host;
-    }
-
-    /** A timeout below the latency would send requests faster than the link carries replies. */
-    void expireRequests(long nowMs) {
-      long timeoutMs =
-          Math.clamp(MAX_WINDOW * latencyMs, MIN_REQUEST_TIMEOUT_MS, MAX_REQUEST_TIMEOUT_MS);
-      for (Map.Entry<Integer, Long> request : new HashMap<>(requestTimesMs).entrySet()) {
-        if (nowMs - request.getValue() > timeoutMs) {
-          requestTimesMs.remove(request.getKey());
-          expiredRequestTimesMs.put(request.getKey(), request.getValue());
-          window = 1;
-          failing = true;
-        }
-      }
-    }
-
-    /**
-     * Returns when chunk {@code index} was last requested, or null if no reply is expected. An
-     * earlier request may be lost, so it would overstate the latency.
-     */
-    @Nullable Long removeRequest(int index) {
-      Long expiredTimeMs = expiredRequestTimesMs.remove(index);
-      return requestTimesMs.remove(index) instanceof Long timeMs ? timeMs : expiredTimeMs;
-    }
-  }
 
   private final ReplicaContext context;
   private final ReplicaRole role;
@@ -123,8 +68,7 @@ final class StateDownload {
   private final Checkpoint checkpoint;
   private final Runnable onComplete;
   private final long downloadNumber;
-  private final long startedAtMs;
-  private final Map<Integer, Source> sources = new LinkedHashMap<>();
+  private final Map<Integer, ChunkSource> sources = new LinkedHashMap<>();
 
   /** When each missing chunk was last requested, oldest first. Empty until the count is known. */
   private final LinkedHashMap<Integer, Long> missingChunks = new LinkedHashMap<>();
@@ -136,6 +80,8 @@ final class StateDownload {
   private long expectedBytes;
   private int periodTicks;
   private int periodChunkCount;
+  private int previousPeriodChunkCount;
+  private long chunkCountAtPeriodStart;
   private long receivedChunkCount;
   private int periodRequestCount;
 
@@ -157,8 +103,6 @@ final class StateDownload {
     this.target = target;
     this.checkpoint = checkpoint;
     this.onComplete = onComplete;
-
-    startedAtMs = context.getNowMs();
     downloadNumber = context.transferPacer.registerDownload();
     if (target.hasBase()) {
       addSubtreeChunk(List.of(NodePosition.ROOT));
@@ -167,27 +111,32 @@ final class StateDownload {
 
   void addSource(int host) {
     if (!sources.containsKey(host)) {
-      Source source = new Source(host);
+      ChunkSource source = new ChunkSource(host, context.getNowMs());
       sources.put(host, source);
       requestChunks(source);
     }
   }
 
   void acceptReply(int host, ChunkReply reply) {
-    Source source = sources.get(host);
+    ChunkSource source = sources.get(host);
     if (source == null
         || source.corrupt
         || !reply.getRequest().getStateRoot().equals(checkpoint.getStateRoot())) {
       return;
     }
     int requestedIndex = reply.getRequest().getIndex();
-    Long requestedAtMs = source.removeRequest(requestedIndex);
     source.lacksState = reply.getStateMissing();
+    source.answeredAtMs = context.getNowMs();
+    if (reply.getRequest().getPinOnly()) {
+      source.recordPinReply(requestedIndex, context.getNowMs());
+      return;
+    }
+    Long requestedAtMs = source.removeRequest(requestedIndex);
+    if (requestedAtMs != null && host != context.localHost) {
+      context.transferPacer.recordReply(Priority.getPriority(role), reply.getChunk().size());
+    }
     if (reply.getChunk().isEmpty()) {
-      source.window = 1;
-      source.failing = true;
-      source.refusalCount = Math.min(source.refusalCount + 1, 25);
-      source.retryAtMs = context.getNowMs() + REFUSAL_BACKOFF_MS * source.refusalCount;
+      source.recordRefusal(context.getNowMs());
       if (requestedAtMs != null && missingChunks.containsKey(requestedIndex)) {
         missingChunks.putFirst(requestedIndex, NEVER_MS);
       }
@@ -199,9 +148,7 @@ final class StateDownload {
       return;
     }
     if (requestedAtMs != null) {
-      // The limit keeps the hedge delay within MAX_REQUEST_TIMEOUT_MS.
-      source.latencyMs = Math.min(context.getNowMs() - requestedAtMs, MAX_REQUEST_TIMEOUT_MS / 2);
-      source.failing = false;
+      source.recordReply(context.getNowMs() - requestedAtMs);
     }
     if (isMissing(index) && source.verifyingCount < 2 * MAX_WINDOW) {
       source.verifyingCount++;
@@ -211,24 +158,25 @@ final class StateDownload {
           () -> verifyChunk(index, positions, bytes),
           writer -> acceptChunk(source, index, bytes, writer));
     } else if (requestedAtMs != null) {
-      requestChunks(source);
+      continueAfterReply(source);
     }
   }
 
   void handleTick() {
     if (++periodTicks == PROGRESS_PERIOD_TICKS) {
+      previousPeriodChunkCount = (int) (receivedChunkCount - chunkCountAtPeriodStart);
+      chunkCountAtPeriodStart = receivedChunkCount;
       assessProgress();
       removeUnlistedSources();
     }
     long nowMs = context.getNowMs();
-    // Sources take turns at a paced download, so that a silent one cannot take every request.
-    List<Source> orderedSources = new ArrayList<>(sources.values());
-    orderedSources.sort(Comparator.comparingLong(source -> source.requestedAtMs));
-    for (Source source : orderedSources) {
-      source.expireRequests(nowMs);
-      requestChunks(source);
+    sources.values().forEach(source -> source.expireRequests(nowMs));
+    requestFromAllSources();
+    for (ChunkSource source : sources.values()) {
       if (!stopped && !source.corrupt && nowMs - source.pinnedAtMs >= PIN_INTERVAL_MS) {
-        sendRequest(source, ChunkRequest.newBuilder().setPinOnly(true));
+        sendRequest(
+            source,
+            ChunkRequest.newBuilder().setPinOnly(true).setIndex(source.createPinSequence()));
       }
     }
   }
@@ -239,20 +187,19 @@ final class StateDownload {
    * would have too.
    */
   boolean isAbandonedBySources() {
-    return slow
-        && !role.getGroup().getCheckpointsList().contains(checkpoint)
-        && (stalledPeriodCount >= MAX_STALLED_PERIODS
-            || context.getNowMs() - startedAtMs > MAX_SLOW_DOWNLOAD_MS
-            || mayLackCorrectSource());
+    if (role.getGroup().getCheckpointsList().contains(checkpoint)) {
+      return false;
+    }
+    long holderCount = sources.values().stream().filter(s -> !s.corrupt && mayHaveState(s)).count();
+    int maxHolderCount = slow ? context.clusterState.getRoster().getMaxFaulty() : 0;
+    return stalledPeriodCount >= MAX_STALLED_PERIODS
+        || (holderCount <= maxHolderCount
+            && sources.values().stream()
+                .anyMatch(source -> !mayHaveState(source) && source.host != context.localHost));
   }
 
-  /** Returns whether a source says that it lacks the state, and at most f do not. */
-  private boolean mayLackCorrectSource() {
-    long remainingCount =
-        sources.values().stream().filter(source -> !source.lacksState && !source.corrupt).count();
-    return remainingCount <= context.clusterState.getRoster().getMaxFaulty()
-        && sources.values().stream()
-            .anyMatch(source -> source.lacksState && source.host != context.localHost);
+  private boolean mayHaveState(ChunkSource source) {
+    return !source.lacksState && context.getNowMs() - source.answeredAtMs <= MAX_SILENCE_MS;
   }
 
   /** Returns about the size of the state, or 0 until the first chunk. */
@@ -277,6 +224,9 @@ final class StateDownload {
   private void assessProgress() {
     if (!paced || periodRequestCount >= 2 * MIN_CHUNKS_PER_PERIOD * sources.size()) {
       slow = periodChunkCount < MIN_CHUNKS_PER_PERIOD;
+      if (slow) {
+        target.requestSave();
+      }
       stalledPeriodCount = periodChunkCount == 0 ? stalledPeriodCount + 1 : 0;
       periodChunkCount = 0;
       periodRequestCount = 0;
@@ -299,7 +249,7 @@ final class StateDownload {
   }
 
   /** Returns what passes a valid chunk to the import, on the event loop. */
-  private Optional<Consumer<Source>> verifyChunk(
+  private Optional<Consumer<ChunkSource>> verifyChunk(
       int index, @Nullable List<NodePosition> positions, ByteString bytes) {
     try {
       if (positions == null) {
@@ -315,20 +265,20 @@ final class StateDownload {
     }
   }
 
-  private void writeChunk(Source source, StateChunk chunk) {
+  private void writeChunk(ChunkSource source, StateChunk chunk) {
     if (chunkCount == 0) {
       chunkCount = chunk.getChunkCount();
       expectedBytes = (long) chunkCount * StateChunk.SPAN_BYTES;
       listMissingChunks();
     }
     missingChunks.remove(chunk.getIndex());
-    target.addChunk(chunk, () -> requestChunks(source));
+    target.addChunk(chunk, () -> continueAfterReply(source));
     if (missingChunks.isEmpty()) {
       completeDownload();
     }
   }
 
-  private void writeSubtrees(Source source, int index, ObjectState part) {
+  private void writeSubtrees(ChunkSource source, int index, ObjectState part) {
     expectedBytes = part.getByteCount();
     missingChunks.remove(index);
     positionsByIndex.remove(index);
@@ -362,7 +312,7 @@ final class StateDownload {
   }
 
   private void acceptChunk(
-      Source source, int index, ByteString bytes, Optional<Consumer<Source>> writer) {
+      ChunkSource source, int index, ByteString bytes, Optional<Consumer<ChunkSource>> writer) {
     source.verifyingCount--;
     if (stopped) {
       return;
@@ -371,8 +321,8 @@ final class StateDownload {
       rejectSource(source);
       return;
     }
-    source.window = Math.clamp(TOTAL_WINDOW / Math.max(1, sources.size()), MIN_WINDOW, MAX_WINDOW);
-    source.refusalCount = 0;
+    source.recordValidChunk(
+        Math.clamp(TOTAL_WINDOW / Math.max(1, sources.size()), MIN_WINDOW, MAX_WINDOW));
     if (isMissing(index)) {
       periodChunkCount++;
       receivedChunkCount++;
@@ -380,10 +330,10 @@ final class StateDownload {
       context.metrics.transferredBytes.accept(bytes.size());
       writer.get().accept(source);
     }
-    requestChunks(source);
+    continueAfterReply(source);
   }
 
-  private void rejectSource(Source source) {
+  private void rejectSource(ChunkSource source) {
     source.corrupt = true;
     context.metrics.rejectedItems.accept(1);
   }
@@ -401,17 +351,37 @@ final class StateDownload {
     }
   }
 
-  private void requestChunks(Source source) {
+  /** A source keeps the checkpoint only while it serves chunks, so a paced download uses all. */
+  private void continueAfterReply(ChunkSource source) {
+    if (Priority.getPriority(role).fillsVacancy()) {
+      requestChunks(source);
+    } else {
+      requestFromAllSources();
+    }
+  }
+
+  /** Sources take turns at a paced download, so that a silent one cannot take every request. */
+  private void requestFromAllSources() {
+    sources.values().stream()
+        .sorted(Comparator.comparingLong(source -> source.requestedAtMs))
+        .toList()
+        .forEach(this::requestChunks);
+  }
+
+  private void requestChunks(ChunkSource source) {
     long nowMs = context.getNowMs();
     Priority priority = Priority.getPriority(role);
     while (!stopped
-        && !source.corrupt
-        && nowMs >= source.retryAtMs
-        && source.requestTimesMs.size() + source.verifyingCount < source.window
+        && source.canTakeRequest(nowMs)
         && context.environment.getSnapshotStorage().isWritable()
         && target.isWritable()) {
-      if (!hasCapacity(priority)) {
+      // After a split, the local source has the state, and only a few pages differ.
+      boolean isLocal = source.host == context.localHost;
+      if (!isLocal && !hasCapacity(priority)) {
         paced = true;
+        return;
+      }
+      if (!isLocal && !priority.fillsVacancy() && isWindowFull(nowMs)) {
         return;
       }
       int index = chunkCount > 0 ? selectChunk(source, nowMs) : selectFirstChunk(source);
@@ -421,7 +391,9 @@ final class StateDownload {
       source.requestTimesMs.put(index, nowMs);
       source.requestedAtMs = nowMs;
       periodRequestCount++;
-      context.transferPacer.recordRequest(priority);
+      if (!isLocal) {
+        context.transferPacer.recordRequest(priority);
+      }
       sendRequest(
           source,
           ChunkRequest.newBuilder()
@@ -435,15 +407,41 @@ final class StateDownload {
 
   /** Until the size is known, a download that is behind another asks one source at a time. */
   private boolean hasCapacity(Priority priority) {
-    if (chunkCount > 0) {
-      return context.transferPacer.hasCapacity(priority, getPrecedence());
+    if (chunkCount == 0 && context.transferPacer.isOutranked(priority, getPrecedence())) {
+      return sources.values().stream()
+          .allMatch(source -> source.requestTimesMs.isEmpty() && source.verifyingCount == 0);
     }
-    return !context.transferPacer.isOutranked(priority, getPrecedence())
-        || sources.values().stream()
-            .allMatch(source -> source.requestTimesMs.isEmpty() && source.verifyingCount == 0);
+    return (chunkCount == 0 && priority.fillsVacancy())
+        || context.transferPacer.hasCapacity(priority, getPrecedence());
   }
 
-  private void sendRequest(Source source, ChunkRequest.Builder request) {
+  /** Keeps what the link carried in half a second in flight, so batches wait behind few chunks. */
+  private boolean isWindowFull(long nowMs) {
+    long openSinceMs = nowMs - getOpenRequestMs();
+    long openCount =
+        sources.values().stream()
+            .filter(source -> source.host != context.localHost)
+            .mapToLong(source -> source.countRequestsSince(openSinceMs))
+            .sum();
+    long recentCount =
+        Math.max(previousPeriodChunkCount, receivedChunkCount - chunkCountAtPeriodStart);
+    return openCount >= MIN_WINDOW + recentCount / 4;
+  }
+
+  /** Follows the fastest source, whose latency no hostile one can raise. */
+  private long getOpenRequestMs() {
+    long minLatencyMs =
+        sources.values().stream()
+            .filter(
+                source ->
+                    source.latencyMs > 0 && source.host != context.localHost && !source.corrupt)
+            .mapToLong(source -> source.latencyMs)
+            .min()
+            .orElse(0);
+    return Math.max(MIN_OPEN_REQUEST_MS, MAX_WINDOW * minLatencyMs);
+  }
+
+  private void sendRequest(ChunkSource source, ChunkRequest.Builder request) {
     source.pinnedAtMs = context.getNowMs();
     request
         .setShard(role.getShard())
@@ -454,13 +452,16 @@ final class StateDownload {
   }
 
   /** Each source is first asked for a different chunk, which it reduces modulo the count. */
-  private int selectFirstChunk(Source source) {
+  private int selectFirstChunk(ChunkSource source) {
     return sources.keySet().stream().toList().indexOf(source.host);
   }
 
   /** Returns the chunk to request from {@code source}, or -1 if all are recently requested. */
-  private int selectChunk(Source source, long nowMs) {
+  private int selectChunk(ChunkSource source, long nowMs) {
     long hedgeDelayMs = Math.max(MIN_HEDGE_DELAY_MS, 2 * source.latencyMs);
+    if (!Priority.getPriority(role).fillsVacancy()) {
+      hedgeDelayMs = Math.max(hedgeDelayMs, getOpenRequestMs());
+    }
     for (Map.Entry<Integer, Long> missing : missingChunks.entrySet()) {
       int index = missing.getKey();
       if (nowMs - missing.getValue() < hedgeDelayMs) {

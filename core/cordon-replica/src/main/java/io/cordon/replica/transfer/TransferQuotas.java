@@ -7,6 +7,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.TransferPacer;
 import io.cordon.replica.store.BatchStore.StoredBatch;
 
 /**
@@ -17,20 +18,13 @@ public final class TransferQuotas {
   static final int REPEAT_BYTES_PER_SECOND = 64 << 10;
   static final int REPEAT_BURST_BYTES = 1 << 20;
 
-  /** For spares and members, whose transfer fills no vacancy. They use several sources at once. */
-  private static final int BACKGROUND_BYTES_PER_SECOND = 2 << 20;
+  /** For a group without a quorum, whose sources no other candidate can replace. */
+  private static final int QUORUM_REPEAT_BYTES_PER_SECOND = 2 << 20;
 
-  /**
-   * A busy host serves all such transfers together one chunk in this time. Twenty such sources
-   * replace a host's 2 GB in a minute.
-   */
-  private static final long BUSY_CHUNK_INTERVAL_MS = 250;
+  /** In chunks a second. A chunk costs a one-core source 3 ms: a tenth of the idle time. */
+  private static final double RATE_PER_IDLE_PROCESSOR = 30;
 
-  // A host serves all learners together 15, 5 or 1 MB/s, so that they leave its processor to
-  // requests.
-  private static final long IDLE_LEARNER_INTERVAL_MS = 33;
-  private static final long BUSY_LEARNER_INTERVAL_MS = 100;
-  private static final long SATURATED_LEARNER_INTERVAL_MS = 500;
+  private static final long MS_PER_SECOND = 1_000;
   private static final long LEARNER_BURST_MS = 200;
 
   /** A download can start again from a newer checkpoint. */
@@ -40,25 +34,17 @@ public final class TransferQuotas {
 
   private static final int MAX_TRACKED_REQUESTERS = 4096;
 
-  /** What waits for a transfer. */
-  public enum Purpose {
-    VACANCY,
-    URGENT_LEARNER,
-    BACKGROUND
-  }
-
   private record Requester(int host, int shard) {}
 
   private final ReplicaContext context;
   private final DomainLimiter repeatLimiter =
       new DomainLimiter(REPEAT_BYTES_PER_SECOND, REPEAT_BURST_BYTES);
-  private final DomainLimiter backgroundLimiter =
-      new DomainLimiter(BACKGROUND_BYTES_PER_SECOND, BACKGROUND_BYTES_PER_SECOND);
+  private final DomainLimiter quorumRepeatLimiter =
+      new DomainLimiter(QUORUM_REPEAT_BYTES_PER_SECOND, QUORUM_REPEAT_BYTES_PER_SECOND);
   private final LruCache<Requester, Long> servedHeights = new LruCache<>(MAX_TRACKED_REQUESTERS);
   private final LruCache<Long, Integer> chunkCountsByReplica =
       new LruCache<>(MAX_TRACKED_REQUESTERS);
 
-  private final SharedChunkRate busyRate = new SharedChunkRate(/* burstMs= */ 0);
   private final SharedChunkRate learnerRate = new SharedChunkRate(LEARNER_BURST_MS);
 
   public TransferQuotas(ReplicaContext context) {
@@ -87,10 +73,10 @@ public final class TransferQuotas {
 
   /**
    * A restart discards the last received chunks. A group with a quorum can wait for another
-   * candidate; one that {@code lacksQuorum} gets its repeats at the background rate.
+   * candidate; one that {@code lacksQuorum} gets its repeats at a higher rate.
    */
   public boolean tryAdmitChunk(
-      Member requester, Purpose purpose, boolean lacksQuorum, ObjectState state) {
+      Member requester, boolean isPaced, boolean lacksQuorum, ObjectState state) {
     Roster roster = context.getNewestRoster();
     int host = requester.getHost();
     long byteCount = Math.min(StateChunk.SPAN_BYTES, state.getByteCount());
@@ -98,43 +84,28 @@ public final class TransferQuotas {
         chunkCountsByReplica.get(requester.getReplicaId()) instanceof Integer count ? count : 0;
     if (servedCount >= FREE_STATE_COPIES * state.getChunkCount() + FREE_EXTRA_CHUNKS) {
       return lacksQuorum
-          ? backgroundLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())
+          ? quorumRepeatLimiter.tryAcquire(roster, host, byteCount, context.getNowMs())
           : tryChargeRepeat(host, byteCount);
     }
 
-    if (purpose != Purpose.VACANCY && !tryChargeLearner(roster, host, purpose, byteCount)) {
+    if (isPaced && !tryChargeLearner(roster.getDomainOf(host), byteCount)) {
       return false;
     }
     chunkCountsByReplica.put(requester.getReplicaId(), servedCount + 1);
     return true;
   }
 
-  private long getLearnerIntervalMs() {
-    if (context.load.isSaturated()) {
-      return SATURATED_LEARNER_INTERVAL_MS;
-    }
-    return context.load.isBusy() ? BUSY_LEARNER_INTERVAL_MS : IDLE_LEARNER_INTERVAL_MS;
-  }
-
-  private boolean tryChargeLearner(Roster roster, int host, Purpose purpose, long byteCount) {
-    long nowMs = context.getNowMs();
-    int domain = roster.getDomainOf(host);
-    boolean background = purpose == Purpose.BACKGROUND;
-    boolean hasBusyRate = background && context.load.isBusy();
-    long learnerCostMs = getLearnerIntervalMs() * byteCount / StateChunk.SPAN_BYTES;
-    long busyCostMs = BUSY_CHUNK_INTERVAL_MS * byteCount / StateChunk.SPAN_BYTES;
-    // Both turns are requested at once, so that their waits overlap.
-    boolean hasLearnerTurn = learnerRate.requestTurn(domain, learnerCostMs, nowMs);
-    boolean hasBusyTurn = !hasBusyRate || busyRate.requestTurn(domain, busyCostMs, nowMs);
-    if (!hasLearnerTurn
-        || !hasBusyTurn
-        || (background && !backgroundLimiter.tryAcquire(roster, host, byteCount, nowMs))) {
+  private boolean tryChargeLearner(int domain, long byteCount) {
+    double rate =
+        Math.clamp(
+            RATE_PER_IDLE_PROCESSOR * context.load.getSpareProcessorCount(),
+            TransferPacer.MIN_BACKGROUND_RATE,
+            TransferPacer.MAX_BACKGROUND_RATE);
+    long costMs = (long) (MS_PER_SECOND * byteCount / (rate * StateChunk.SPAN_BYTES));
+    if (!learnerRate.requestTurn(domain, costMs, context.getNowMs())) {
       return false;
     }
-    learnerRate.chargeChunk(domain, learnerCostMs, nowMs);
-    if (hasBusyRate) {
-      busyRate.chargeChunk(domain, busyCostMs, nowMs);
-    }
+    learnerRate.chargeChunk(domain, costMs, context.getNowMs());
     return true;
   }
 }
