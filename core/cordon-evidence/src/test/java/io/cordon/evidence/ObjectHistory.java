@@ -56,7 +56,8 @@ final class ObjectHistory {
         batch.addRequests(
             cluster.signRequest(
                 Request.newBuilder()
-                    .setObject(shard)
+                    .setObject(
+                        identity.hasObjectDirectories() ? i % identity.getObjectCount() : shard)
                     .setRequestId(id)
                     .setPayload(id)
                     .setDeadlineMs(height + 2)
@@ -65,6 +66,7 @@ final class ObjectHistory {
       OrderEntry entry =
           OrderEntry.newBuilder()
               .setShard(shard)
+              .addAllObjectRanges(listObjectRanges(identity, height))
               .setHeight(height)
               .setPreviousOrderHash(orderHash)
               .setBatchDigest(MessageDigests.hashBatch(batch.build()))
@@ -80,6 +82,13 @@ final class ObjectHistory {
       headers.add(executed.header());
       orderHash = executed.header().getOrderHash();
     }
+  }
+
+  /** A shard with a directory starts with all objects, and loses one at every second height. */
+  private static List<Integer> listObjectRanges(ClusterIdentity identity, int height) {
+    return identity.hasObjectDirectories()
+        ? List.of(0, identity.getObjectCount() - height / 2)
+        : List.of();
   }
 
   static TestCluster.Builder createClusterBuilder() {

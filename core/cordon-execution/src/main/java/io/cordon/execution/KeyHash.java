@@ -1,6 +1,7 @@
 package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
+import io.cordon.api.AdjacentKeys;
 import java.nio.ByteBuffer;
 
 /**
@@ -12,9 +13,19 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
   static final int BITS = 256;
   static final KeyHash ZERO = new KeyHash(0, 0, 0, 0);
 
+  /** What an adjacent key takes from its parent's hash. It selects one page of up to 10 GB. */
+  private static final int PARENT_BITS = 24;
+
   static KeyHash hashServiceKey(byte[] key) {
     KeyHash hash = readHash(StateHashes.computeHash(StateHashes.SERVICE_KEY_TAG, key), 0);
-    return new KeyHash(hash.word0 & Long.MAX_VALUE, hash.word1, hash.word2, hash.word3);
+    byte[] parentKey = AdjacentKeys.getParentKey(key);
+    long word0 = hash.word0;
+    if (parentKey.length != key.length) {
+      long parentWord =
+          BigEndian.readLong(StateHashes.computeHash(StateHashes.SERVICE_KEY_TAG, parentKey), 0);
+      word0 ^= keepHighBits(word0 ^ parentWord, PARENT_BITS);
+    }
+    return new KeyHash(word0 & Long.MAX_VALUE, hash.word1, hash.word2, hash.word3);
   }
 
   /** Short-lived deduplication entries get their own subtree, where paths are short. */

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.api.AdjacentKeys;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.crypto.Digests;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -111,6 +113,20 @@ class ObjectStateTest {
       state = state.applyWrites(writes, horizonMs, horizonMs, 0, UNLIMITED_PURGE);
       assertThat(retained.getRoot()).isEqualTo(state.getRoot());
     }
+  }
+
+  @Test
+  void anAdjacentKeySharesThreeBytesOfItsParentsHash() {
+    byte[] parent = encodeKey(1);
+    ByteString parentHash = ServiceEntries.HashedEntry.hashKey(parent);
+    ByteString first =
+        ServiceEntries.HashedEntry.hashKey(AdjacentKeys.createKey(parent, new byte[0]));
+    ByteString second =
+        ServiceEntries.HashedEntry.hashKey(AdjacentKeys.createKey(parent, new byte[1]));
+
+    assertThat(List.of(parentHash, first, second))
+        .doesNotHaveDuplicates()
+        .allMatch(hash -> hash.startsWith(parentHash.substring(0, 3)));
   }
 
   @Test

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Builds, changes and verifies states through the public interfaces. */
 final class TestStates {
   /** The payload is a key and a seed, from which the value or a deletion follows. */
-  private static final Service WRITER =
+  static final Service WRITER =
       new Service() {
         @Override
         public String getName() {

@@ -27,7 +27,7 @@ final class BinaryReader {
   /** Opens a stored value of any format version. */
   static BinaryReader openStoredValue(byte[] input) {
     BinaryReader reader = new BinaryReader(input);
-    reader.readIntUpTo(BinaryWriter.IDENTIFIED_FORMAT_VERSION);
+    reader.readIntUpTo(BinaryWriter.ADJACENT_FORMAT_VERSION);
     return reader;
   }
 
@@ -35,9 +35,13 @@ final class BinaryReader {
     return input[0] >= BinaryWriter.HISTORY_FORMAT_VERSION;
   }
 
+  boolean hasAdjacentClaims() {
+    return input[0] == BinaryWriter.ADJACENT_FORMAT_VERSION;
+  }
+
   /** Reads the id with which a stored prescription starts, unless revision 0 wrote it. */
   Optional<String> readPrescriptionId() {
-    return input[0] == BinaryWriter.IDENTIFIED_FORMAT_VERSION
+    return input[0] >= BinaryWriter.IDENTIFIED_FORMAT_VERSION
         ? Optional.of(readString())
         : Optional.empty();
   }

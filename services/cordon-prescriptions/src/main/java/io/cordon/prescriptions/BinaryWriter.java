@@ -15,6 +15,9 @@ final class BinaryWriter {
   /** The first integer of a stored prescription that has its id and history fields. */
   static final int IDENTIFIED_FORMAT_VERSION = 3;
 
+  /** The same, for a prescription whose claims have adjacent keys. */
+  static final int ADJACENT_FORMAT_VERSION = 4;
+
   private final ByteArrayOutputStream output = new ByteArrayOutputStream(64);
 
   static BinaryWriter createVersioned() {

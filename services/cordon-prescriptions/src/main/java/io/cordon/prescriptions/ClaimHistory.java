@@ -70,7 +70,6 @@ final class ClaimHistory {
 
   /** Returns the claims of {@code page} that the caller may see, oldest first. */
   HistoryPage readPage(PrescriptionRecord record, int page) {
-    String id = record.terms.prescriptionId();
     int pageCount = Math.ceilDiv(record.listedClaimCount, CLAIMS_PER_PAGE);
     boolean seesAllClaims =
         record.registrantId == context.getCallerId()
@@ -81,7 +80,7 @@ final class ClaimHistory {
         Math.min(CLAIMS_PER_PAGE, record.listedClaimCount - (long) page * CLAIMS_PER_PAGE);
     for (int index = 0; index < claimCount; index++) {
       ClaimRecord claim =
-          ClaimRecord.decodeClaim(context.get(key.createStorageKey(id)).orElseThrow());
+          ClaimRecord.decodeClaim(context.get(record.createClaimKey(key)).orElseThrow());
       ClaimRecord.Details details = requireNonNull(claim.details());
       if (seesAllClaims || key.pharmacyId() == context.getCallerId()) {
         claims.add(claim.describeClaim(key));

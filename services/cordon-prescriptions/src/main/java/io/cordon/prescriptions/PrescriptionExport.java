@@ -10,6 +10,8 @@ import java.util.function.Function;
 
 /** Converts stored entries to JSON. {@link PrescriptionImport} is the inverse. */
 final class PrescriptionExport {
+  static final String ADJACENT_CLAIMS = "adjacent_claims";
+
   private PrescriptionExport() {}
 
   /** Returns a prescription with its listed claims, if {@code value} is one that has its id. */
@@ -51,6 +53,9 @@ final class PrescriptionExport {
     json.put("next_fill_at_ms", record.nextFillAtMs);
     json.put("latest_claim_sequence", record.latestClaimSequence);
     json.put("unlisted_claim_count", record.claimCount - record.listedClaimCount);
+    if (record.hasAdjacentClaims) {
+      json.put(ADJACENT_CLAIMS, true);
+    }
     return json;
   }
 
@@ -60,8 +65,7 @@ final class PrescriptionExport {
     ClaimKey key = record.lastListedClaim;
     for (int index = 0; index < record.listedClaimCount; index++) {
       ClaimRecord claim =
-          ClaimRecord.decodeClaim(
-              store.apply(key.createStorageKey(record.terms.prescriptionId())).orElseThrow());
+          ClaimRecord.decodeClaim(store.apply(record.createClaimKey(key)).orElseThrow());
       Map<String, Object> json = PrescriptionCodec.formatClaim(claim.describeClaim(key));
       if (!claim.isReversed()) {
         json.put("fill_number", claim.fillNumber());

@@ -1,5 +1,6 @@
 package io.cordon.prescriptions;
 
+import static io.cordon.prescriptions.PrescriptionExport.ADJACENT_CLAIMS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cordon.api.StoredRecord;
@@ -33,6 +34,11 @@ final class PrescriptionImport {
     record.nextFillAtMs = fields.readLong("next_fill_at_ms");
     record.claimCount =
         fields.readInt("unlisted_claim_count", PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION);
+    record.hasAdjacentClaims =
+        fields.hasField(ADJACENT_CLAIMS) && fields.readValue(ADJACENT_CLAIMS, Boolean.class);
+    if (record.hasAdjacentClaims && record.claimCount > 0) {
+      throw new IllegalArgumentException(ADJACENT_CLAIMS + " needs an unlisted_claim_count of 0");
+    }
     for (Object claim : fields.readValue("claims", List.class)) {
       addClaim(new FieldReader(claim));
     }
@@ -67,7 +73,7 @@ final class PrescriptionImport {
     String id = record.terms.prescriptionId();
     ClaimKey key = new ClaimKey(fields.readLong("pharmacy"), fields.readId(Field.CLAIM_ID));
     boolean isReversed = fields.readValue("reversed", Boolean.class);
-    boolean wasApproved = !isReversed || fields.hasField(Field.QUANTITY);
+    boolean wasApproved = !isReversed || fields.hasField(Field.QUANTITY.getJsonName());
     ClaimKey previous =
         ClaimHistory.appendClaim(
             record,
@@ -88,7 +94,8 @@ final class PrescriptionImport {
                 previous));
     fields.requireEnd();
     entries.add(
-        new StoredRecord.Entry(key.createStorageKey(id), claim.encodeClaim(), record.expiresAtMs));
+        new StoredRecord.Entry(
+            record.createClaimKey(key), claim.encodeClaim(), record.expiresAtMs));
   }
 
   /** Consumes the fields of a JSON object, so that those that remain are unknown. */
@@ -102,8 +109,8 @@ final class PrescriptionImport {
       fields = new LinkedHashMap<>(map);
     }
 
-    boolean hasField(Field field) {
-      return fields.containsKey(field.getJsonName());
+    boolean hasField(String name) {
+      return fields.containsKey(name);
     }
 
     <T> T readValue(String name, Class<T> type) {

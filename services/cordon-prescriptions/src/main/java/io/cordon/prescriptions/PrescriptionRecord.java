@@ -1,5 +1,6 @@
 package io.cordon.prescriptions;
 
+import io.cordon.api.AdjacentKeys;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 
 /**
@@ -10,6 +11,10 @@ final class PrescriptionRecord {
   final Register terms;
   final long registrantId;
   final long expiresAtMs;
+
+  /** Is fixed at registration, because it decides the keys of the claims. */
+  boolean hasAdjacentClaims;
+
   boolean cancelled;
   int usedFillCount;
 
@@ -41,6 +46,13 @@ final class PrescriptionRecord {
     return new BinaryWriter().writeString(prescriptionId).toByteArray();
   }
 
+  byte[] createClaimKey(ClaimKey claim) {
+    return hasAdjacentClaims
+        ? AdjacentKeys.createKey(
+            createKey(terms.prescriptionId()), claim.writeKey(new BinaryWriter()).toByteArray())
+        : claim.createStorageKey(terms.prescriptionId());
+  }
+
   static PrescriptionRecord decodeRecord(String prescriptionId, byte[] value) {
     BinaryReader reader = BinaryReader.openStoredValue(value);
     PrescriptionRecord record =
@@ -48,6 +60,7 @@ final class PrescriptionRecord {
             readTerms(reader, reader.readPrescriptionId().orElse(prescriptionId)),
             reader.readLong(),
             reader.readLong());
+    record.hasAdjacentClaims = reader.hasAdjacentClaims();
     record.cancelled = reader.readBoolean();
     record.usedFillCount = reader.readInt();
     record.claimCount = reader.readInt();
@@ -63,11 +76,14 @@ final class PrescriptionRecord {
 
   /** The state has only the hashes of keys, so an export needs the id in the value. */
   byte[] encodeRecord(int revision) {
-    boolean isIdentified = revision > 0 || listedClaimCount > 0;
+    boolean isIdentified = revision > 0 || listedClaimCount > 0 || hasAdjacentClaims;
     BinaryWriter writer =
         isIdentified
             ? new BinaryWriter()
-                .writeLong(BinaryWriter.IDENTIFIED_FORMAT_VERSION)
+                .writeLong(
+                    hasAdjacentClaims
+                        ? BinaryWriter.ADJACENT_FORMAT_VERSION
+                        : BinaryWriter.IDENTIFIED_FORMAT_VERSION)
                 .writeString(terms.prescriptionId())
             : BinaryWriter.createVersioned();
     writeTerms(writer, terms);

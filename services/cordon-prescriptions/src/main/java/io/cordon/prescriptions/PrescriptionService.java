@@ -30,13 +30,16 @@ public final class PrescriptionService implements Service {
    * Revision 0 has no history, no CLAIM_CONFLICT and no unknown fields, and fixes an entry's
    * retention when it writes it.
    */
-  public static final int REVISION = 3;
+  public static final int REVISION = 4;
 
   /** Adds reinstate, the pharmacy of a reversal, fill_released and next_fill_at_ms. */
   public static final int UNDO_REVISION = 2;
 
   /** A repeated cancel is a change, so that an undo of an earlier one can respect it. */
   public static final int REPEATED_CANCEL_REVISION = 3;
+
+  /** The claims of a prescription that this revision registers are stored next to it. */
+  static final int ADJACENT_CLAIMS_REVISION = 4;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";

@@ -69,7 +69,9 @@ final class PrescriptionTransaction {
 
   private Status registerPrescription(Register terms) {
     long expiresAtMs = addSaturating(context.getLogTimeMs(), terms.validForMs());
-    storeChanges(new PrescriptionRecord(terms, context.getCallerId(), expiresAtMs));
+    PrescriptionRecord record = new PrescriptionRecord(terms, context.getCallerId(), expiresAtMs);
+    record.hasAdjacentClaims = revision >= PrescriptionService.ADJACENT_CLAIMS_REVISION;
+    storeChanges(record);
     return Status.REGISTERED;
   }
 
@@ -205,7 +207,7 @@ final class PrescriptionTransaction {
    */
   private @Nullable ClaimRecord loadClaim(PrescriptionRecord record, ClaimKey key) {
     return context
-        .get(key.createStorageKey(record.terms.prescriptionId()))
+        .get(record.createClaimKey(key))
         .map(ClaimRecord::decodeClaim)
         .filter(
             claim ->
@@ -225,10 +227,7 @@ final class PrescriptionTransaction {
         entryExpiryMs);
     changedClaims.forEach(
         (key, claim) ->
-            context.put(
-                key.createStorageKey(record.terms.prescriptionId()),
-                claim.encodeClaim(),
-                entryExpiryMs));
+            context.put(record.createClaimKey(key), claim.encodeClaim(), entryExpiryMs));
   }
 
   /** Adds two non-negative values. */

@@ -5,6 +5,7 @@ import io.cordon.api.ServiceContext;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,10 @@ final class InMemoryContext implements ServiceContext {
   final StringBuilder operations = new StringBuilder();
 
   /** Returns the size of the visible keys and values. */
+  List<Integer> listValueSizes() {
+    return entries.values().stream().map(entry -> entry.value().length).sorted().toList();
+  }
+
   long countStoredBytes() {
     return entries.entrySet().stream()
         .filter(entry -> entry.getValue().expiresAtMs() > getHorizonMs())

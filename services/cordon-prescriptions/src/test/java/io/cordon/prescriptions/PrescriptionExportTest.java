@@ -3,6 +3,7 @@ package io.cordon.prescriptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.api.AdjacentKeys;
 import io.cordon.api.StoredRecord;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Cancel;
@@ -78,6 +79,28 @@ class PrescriptionExportTest {
         .hasSize(2)
         .allSatisfy(
             entry -> assertThat(context.get(entry.key()).orElseThrow()).isEqualTo(entry.value()));
+  }
+
+  @Test
+  void aPrescriptionKeepsTheClaimKeysOfTheRevisionThatRegisteredIt() {
+    for (int revision : new int[] {3, 4}) {
+      context = new InMemoryContext();
+      context.service = new PrescriptionService().findRevision(revision).orElseThrow();
+      executeRequest(new Register(ID, "P", "D", 30, 3, 0, 1_000));
+      executeRequest(new Authorize(ID, "C1", 30));
+      context.service = new PrescriptionService();
+      executeRequest(new Authorize(ID, "C1", 30));
+      executeRequest(new Authorize(ID, "C2", 30));
+
+      assertThat(exportRecord()).containsEntry("fills_remaining", 1);
+      assertThat(exportRecord().containsKey("adjacent_claims")).isEqualTo(revision == 4);
+      assertThat(codec.importRecord(exportRecord()).entries())
+          .hasSize(3)
+          .allSatisfy(
+              entry -> assertThat(context.get(entry.key()).orElseThrow()).isEqualTo(entry.value()))
+          .filteredOn(entry -> AdjacentKeys.getParentKey(entry.key()).length < entry.key().length)
+          .hasSize(revision == 4 ? 2 : 0);
+    }
   }
 
   @Test

@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Test;
 class PrescriptionServiceTest {
   private static final String ID = "RX-1";
 
-  private final Service service = ServiceLoader.load(Service.class).findFirst().orElseThrow();
-  private final InMemoryContext context = new InMemoryContext();
+  private Service service = ServiceLoader.load(Service.class).findFirst().orElseThrow();
+  private InMemoryContext context = new InMemoryContext();
 
   @Test
   void registersOnceAndReturnsTheOriginalTerms() {
@@ -358,6 +358,18 @@ class PrescriptionServiceTest {
 
   @Test
   void storesATypicalPrescriptionWithFourClaimsIn300Bytes() {
+    storeTypicalPrescription();
+    InMemoryContext adjacent = context;
+    context = new InMemoryContext();
+    service = service.findRevision(3).orElseThrow();
+    storeTypicalPrescription();
+
+    assertThat(context.countStoredBytes()).isLessThanOrEqualTo(300);
+    // A state has only the hash of a key, so the marker of an adjacent key takes no space.
+    assertThat(adjacent.listValueSizes()).isEqualTo(context.listValueSizes());
+  }
+
+  private void storeTypicalPrescription() {
     String id = "RX-0099999999";
     context.callerId = 8999;
     assertStatus(
@@ -366,7 +378,6 @@ class PrescriptionServiceTest {
     for (int index = 0; index < 4; index++) {
       assertStatus(new Authorize(id, "C-1234567" + index, 90), Status.APPROVED);
     }
-    assertThat(context.countStoredBytes()).isLessThanOrEqualTo(300);
   }
 
   @Test

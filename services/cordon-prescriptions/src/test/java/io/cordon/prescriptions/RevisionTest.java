@@ -34,6 +34,13 @@ class RevisionTest {
         .isEqualTo("35df7ff22296be8c3fcff401c9a6cc9a8f8a0ef5acca9fe39dbb2e595c57a085");
   }
 
+  /** The digest is from the jar of release 0.5.0. */
+  @Test
+  void revisionThreeIsUnchanged() throws Exception {
+    assertThat(computeExecutionDigest(3))
+        .isEqualTo("82c785bbd715d77f8b2e1d1312a2a45095e70a73246b25d729f2164666fdb822");
+  }
+
   @Test
   void revisionOneAnswersTheRequestsOfRevisionTwoAsItsReleasesDid() {
     InMemoryContext context = new InMemoryContext();

@@ -44,7 +44,7 @@ public final class CopyTrial {
   /** Each run on a directory needs a higher seed, which also advances the log time. */
   private static final int SEED = Integer.getInteger("seed", 1);
 
-  private static final long GROUP_CACHE_BYTES = 115 << 20;
+  private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 115) << 20;
   private static final long ROUND_MS = 50;
   private static final int ROUND_REQUESTS = (int) (REQUESTS_PER_S * ROUND_MS / 1_000);
   private static final int ROUNDS_PER_COMPACTION = 20;
@@ -114,7 +114,7 @@ public final class CopyTrial {
             .build()
             .getIdentity();
     CopyHost host = new CopyHost(cluster, service, pages, logDirectory);
-    double compactionUs = ageStates(host) / 1e3 / AGING_REQUEST_COUNT;
+    double compactionUs = ageStates(host);
     List<List<byte[]>> rounds = new ArrayList<>();
     for (int round = 1; round <= MEASURED_S * 1_000L / ROUND_MS; round++) {
       rounds.add(workload.createRound(ROUND_REQUESTS, logTimeMs + round * ROUND_MS));
@@ -137,9 +137,14 @@ public final class CopyTrial {
         host.getResultChecksum());
   }
 
-  /** Returns the nanoseconds of processor time that compaction took. */
-  private long ageStates(CopyHost host) throws IOException, InvalidMessageException {
+  /**
+   * Returns compaction's microseconds for a request: its cost for each reclaimed byte, times the
+   * bytes by which a request grows the files. It is NaN if no pass has run.
+   */
+  private double ageStates(CopyHost host) throws IOException, InvalidMessageException {
     long compactionNs = 0;
+    long reclaimedBytes = 0;
+    long startFileBytes = pages.getFileBytes();
     for (int round = 1; round <= AGING_REQUEST_COUNT / ROUND_REQUESTS; round++) {
       logTimeMs += ROUND_MS;
       boolean compacts = round % ROUNDS_PER_COMPACTION == 0;
@@ -147,13 +152,18 @@ public final class CopyTrial {
       if (compacts) {
         host.waitForVersions();
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        reclaimedBytes += pages.getFileBytes();
         do {
           peakFileBytes = Math.max(peakFileBytes, pages.getFileBytes());
         } while (pages.runCompactionStep());
+        reclaimedBytes -= pages.getFileBytes();
         compactionNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
       }
     }
     host.waitForVersions();
-    return compactionNs;
+    long addedBytes = pages.getFileBytes() + reclaimedBytes - startFileBytes;
+    return reclaimedBytes == 0
+        ? Double.NaN
+        : compactionNs / 1e3 / reclaimedBytes * addedBytes / AGING_REQUEST_COUNT;
   }
 }

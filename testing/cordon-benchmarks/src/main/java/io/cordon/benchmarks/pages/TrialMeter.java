@@ -29,7 +29,7 @@ final class TrialMeter {
     costsUs.keySet().removeIf(name -> name.contains("Compiler"));
     double totalUs = costsUs.values().stream().mapToDouble(costUs -> costUs).sum();
     costsUs.values().removeIf(costUs -> costUs < 0.1);
-    costsUs.replaceAll((_, costUs) -> Math.round(10 * costUs) / 10.0);
+    costsUs.replaceAll((_, costUs) -> Math.rint(10 * costUs) / 10);
     return String.format(
         Locale.ROOT,
         "cpu_us/request=%.1f %s reads/request=%.2f written_kb/request=%.1f peak_resident_mib=%d",
