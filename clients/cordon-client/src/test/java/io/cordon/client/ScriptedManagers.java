@@ -93,6 +93,11 @@ final class ScriptedManagers implements HostTransport.Receiver, AutoCloseable {
       reply.setState(authority.certifyState(System.currentTimeMillis()));
     } else if (call.hasHistoryQuery()) {
       reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), Integer.MAX_VALUE));
+    } else if (call.hasReceiptAudit() && call.getReceiptAudit().getHeadersCount() == 0) {
+      reply
+          .getAuditResultBuilder()
+          .setEpoch(authority.getEpoch())
+          .setLogTimeMs(System.currentTimeMillis());
     } else if (call.hasRequest()) {
       Request request = call.getRequest().getRequest();
       receivedRequests.add(request);

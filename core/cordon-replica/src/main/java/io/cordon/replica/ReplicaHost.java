@@ -293,6 +293,8 @@ public final class ReplicaHost {
     AuditResult.Builder result =
         AuditResult.newBuilder()
             .setProcessId(processId)
+            .setEpoch(context.clusterState.getRoster().getEpoch())
+            .setLogTimeMs(context.clusterState.getLogTimeMs())
             .setUptimeMs(context.getNowMs() - startTimeMs);
     for (HeaderReference reference : audit.getHeadersList()) {
       if (replicas.getCopies(reference.getShard()).stream()

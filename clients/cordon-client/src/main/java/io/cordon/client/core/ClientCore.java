@@ -307,7 +307,7 @@ public final class ClientCore {
     String notReadyReason = tracker.findStaleReason();
     if (notReadyReason != null) {
       pending.lastError = notReadyReason;
-      tracker.requestRefresh();
+      tracker.requestMissingInputs();
       return;
     }
     VerifiedState state = getCurrentState();

@@ -8,6 +8,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -32,6 +33,7 @@ final class StateTracker {
   private static final int REFRESHES_PER_VIEW_WINDOW = 5;
   private static final int MAX_OUTSTANDING_QUERIES = 64;
   private static final int MAX_STANDBY_DRAWS = 4;
+  private static final long CONFIRMATION_INTERVAL_MS = 250;
 
   private record Query(int host, long sendMs, @Nullable VerifiedState known, boolean detailed) {}
 
@@ -45,6 +47,7 @@ final class StateTracker {
   private final ShardMap initialShards;
   private final ClientEnvironment environment;
   private final HostHealth health;
+  private final EpochConfirmation confirmation;
   private final Runnable stateListener;
   private final LinkedHashMap<Long, Query> queries = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Ping> pings = new LinkedHashMap<>();
@@ -60,6 +63,7 @@ final class StateTracker {
   private long lastCallId;
   private long lastQueryMs = Long.MIN_VALUE / 2;
   private long nextQueryMs;
+  private long nextConfirmationMs = Long.MIN_VALUE;
   private long timerGeneration;
   private int queriesWithoutProgress;
   private boolean refreshRequested;
@@ -73,6 +77,7 @@ final class StateTracker {
     initialShards = ShardMap.ofInitialShards(cluster.getInitialShards());
     this.environment = environment;
     this.health = health;
+    confirmation = new EpochConfirmation(cluster);
     this.stateListener = stateListener;
   }
 
@@ -100,6 +105,22 @@ final class StateTracker {
 
   /** Returns null if receipts for a request that is sent now can be verified. */
   @Nullable String findStaleReason() {
+    String reason = findStateError();
+    return reason != null || confirmation.isConfirmed(getLogTimeMs())
+        ? reason
+        : "too few domains have answered to confirm that the client knows the latest epoch";
+  }
+
+  /** Asks for what {@link #findStaleReason} reports as missing. */
+  void requestMissingInputs() {
+    if (state != null && findStateError() == null) {
+      requestConfirmations(state);
+    } else {
+      requestRefresh();
+    }
+  }
+
+  private @Nullable String findStateError() {
     if (state == null) {
       return lastError;
     }
@@ -109,9 +130,13 @@ final class StateTracker {
     if (detailedState != null && detailedState.getGlobalState().getTimeUnconfirmed()) {
       return Limits.UNCONFIRMED_TIME_REASON;
     }
-    return getLogTimeMs() - state.getLogTimeMs() > cluster.getParameters().getViewWindowMs()
+    return isOutsideViewWindow(state)
         ? "the certified state is older than view_window_ms; the log is stalled or unreachable"
         : null;
+  }
+
+  private boolean isOutsideViewWindow(VerifiedState certified) {
+    return getLogTimeMs() - certified.getLogTimeMs() > cluster.getParameters().getViewWindowMs();
   }
 
   /**
@@ -158,6 +183,15 @@ final class StateTracker {
 
   void onReply(int host, ManagerMessage message) {
     long nowMs = environment.getMonotonicTimeMs();
+    if (message.hasAuditResult() && state != null && confirmation.needsReports(getLogTimeMs())) {
+      AuditResult result = message.getAuditResult();
+      confirmation.addReport(state.getRoster(), host, result.getEpoch(), result.getLogTimeMs());
+      if (!confirmation.needsReports(getLogTimeMs())) {
+        stateListener.run();
+      } else if (result.getEpoch() > state.getRoster().getEpoch()) {
+        requestRefresh();
+      }
+    }
     if (pings.get(message.getCallId()) instanceof Ping ping
         && ping.host() == host
         && nowMs - ping.sendMs() <= ping.sendMs() - lastQueryMs) {
@@ -229,13 +263,42 @@ final class StateTracker {
       scheduleQuery(
           lastQueryMs + cluster.getParameters().getViewWindowMs() / REFRESHES_PER_VIEW_WINDOW);
     }
-    if (state == null || state.isOlderThan(received.getStatement())) {
-      state = received;
+    VerifiedState newest =
+        state == null || state.isOlderThan(received.getStatement()) ? received : state;
+    confirmation.addReport(
+        newest.getRoster(), query.host(), received.getRoster().getEpoch(), received.getLogTimeMs());
+    requestConfirmations(newest);
+    if (!newest.equals(state)) {
+      state = newest;
       if (recent) {
         queriesWithoutProgress = 0;
       }
       stateListener.run();
     }
+  }
+
+  /** The reply to an empty audit is small, and has the host's epoch. */
+  private void requestConfirmations(VerifiedState newest) {
+    long nowMs = environment.getMonotonicTimeMs();
+    if (confirmation.needsReports(getLogTimeMs())
+        && nowMs >= nextConfirmationMs
+        && !isOutsideViewWindow(newest)) {
+      nextConfirmationMs = nowMs + CONFIRMATION_INTERVAL_MS;
+      Roster roster = newest.getRoster();
+      for (int domain : confirmation.listMissingDomains(roster, getLogTimeMs())) {
+        lastCallId += 2;
+        sendEmptyAudit(roster, drawStandby(roster, domain));
+      }
+    }
+  }
+
+  private void sendEmptyAudit(Roster roster, int host) {
+    ClientMessage message =
+        ClientMessage.newBuilder()
+            .setCallId(lastCallId)
+            .setReceiptAudit(ReceiptAudit.getDefaultInstance())
+            .build();
+    environment.send(host, roster.getHost(host), message.toByteString());
   }
 
   private long getQueryIntervalMs() {
@@ -275,12 +338,7 @@ final class StateTracker {
     if (pings.size() > MAX_OUTSTANDING_QUERIES) {
       pings.pollFirstEntry();
     }
-    ClientMessage message =
-        ClientMessage.newBuilder()
-            .setCallId(lastCallId)
-            .setReceiptAudit(ReceiptAudit.getDefaultInstance())
-            .build();
-    environment.send(host, getRoster().getHost(host), message.toByteString());
+    sendEmptyAudit(getRoster(), host);
     scheduleQuery(
         nowMs + Math.min(pings.size(), UNANSWERED_INTERVAL_FACTOR) * getQueryIntervalMs());
   }
@@ -329,7 +387,11 @@ final class StateTracker {
     List<Integer> domains = getRoster().getActiveDomains();
     domainIndex =
         (domainIndex < 0 ? random.nextInt(domains.size()) : domainIndex + 1) % domains.size();
-    List<Integer> standbys = getRoster().getStandbys(domains.get(domainIndex));
-    return standbys.get(random.nextInt(standbys.size()));
+    return drawStandby(getRoster(), domains.get(domainIndex));
+  }
+
+  private int drawStandby(Roster roster, int domain) {
+    List<Integer> standbys = roster.getStandbys(domain);
+    return standbys.get(environment.getRandom().nextInt(standbys.size()));
   }
 }

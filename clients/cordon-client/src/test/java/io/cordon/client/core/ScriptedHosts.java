@@ -76,6 +76,7 @@ final class ScriptedHosts implements ClientEnvironment {
   Consumer<RuntimeException> failureHandler = ClientEnvironment.super::reportFailure;
   @Nullable VerifiedState sharedState;
   int stateQueryCount;
+  int pingCount;
   int auditedHeaderCount;
   long deadlineMs;
   long computeDelayMs;
@@ -213,7 +214,11 @@ final class ScriptedHosts implements ClientEnvironment {
           stateBehaviors.getOrDefault(host, () -> authority.certifyState(getWallTimeMs())).get();
       reply = state == null ? null : new Reply(1, ManagerMessage.newBuilder().setState(state));
     } else if (message.hasReceiptAudit()) {
-      auditedHosts.add(host);
+      if (message.getReceiptAudit().getHeadersCount() == 0) {
+        pingCount++;
+      } else {
+        auditedHosts.add(host);
+      }
       List<ByteString> digests =
           message.getReceiptAudit().getHeadersList().stream()
               .map(HeaderReference::getHeaderDigest)
@@ -223,7 +228,12 @@ final class ScriptedHosts implements ClientEnvironment {
           auditBehaviors
               .getOrDefault(
                   host,
-                  all -> createAuditReply(AuditResult.newBuilder().addAllConfirmedDigests(all)))
+                  all ->
+                      createAuditReply(
+                          AuditResult.newBuilder()
+                              .setEpoch(authority.getEpoch())
+                              .setLogTimeMs(getWallTimeMs())
+                              .addAllConfirmedDigests(all)))
               .apply(digests);
     } else {
       samples.add(message.getReceiptSample());
