@@ -77,3 +77,15 @@ and so are the clients' messages if the clients of A have fast clocks, which the
 By another model, from reading. **Accepted:** a host without any source of time cannot tell the runs apart, and no stated fault stops a clock.
 Only a refusal after every boot without NTP would be right in both, which is the rejected "always wait". Two more hosts do not wait. One has an emptied or restored data directory, which has lost `clock-synchronized`.
 The other is a suspended machine whose clock stood still: it keeps its boot id, and its manager does not start again.
+
+## Hosts without NTP now wait too
+
+The argument above assumes that the hosts must serve in run A. They need not, if the machine has rebooted: a restart may cost time, but not a right answer.
+"Always wait" was rejected because development machines would never start, but a first start has no downtime to hide. So the manager now records every boot in which it runs,
+and waits in a later one until NTP has set the clock or an operator has verified it. A denied `adjtimex` counts as unsynchronized, where it used to end the wait.
+`ClockSynchronizationTest.aHostThatNeverHadNtpWaitsAfterARebootUntilItsClockIsVerified` replaces the test that required the start. The known issue is closed.
+
+**Cost.** A host without NTP needs an operator after each reboot.
+
+**What remains** is in the threat model, as wrong clocks in more than f domains: machines that are suspended with stopped clocks, which keep their boot id and see no change in any input; data directories
+that are new, or that no manager of this release has used yet; and an operator who verifies a wrong clock. The simulator has no boots, so its expected failure now stands for those cases.

@@ -79,6 +79,7 @@ class ManagerJvmTest {
 
     public static void main(String[] arguments) throws InterruptedException {
       try {
+        StandardError.installBuffer();
         EventLoop loop = new EventLoop(new IoLoop("test-loop"));
         // These calls link both methods while there is memory.
         EventLoop stoppedLoop = new EventLoop(new IoLoop("stopped-loop"));
