@@ -7,3 +7,5 @@
 Refusing to start below the 65,536 of the systemd unit was rejected, because a small cluster needs about 500.
 
 **Tests.** `DescriptorLimitsTest`, and `ManagerProcessIT.idleConnectionsCannotTakeAllOf1024Descriptors`.
+
+**Measured** with five managers and a gateway under `ulimit -n 1024`, and 1,500 idle connections to each. Managers held at most 361 descriptors and the gateway 619, and all 53 requests succeeded.

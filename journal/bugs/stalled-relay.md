@@ -15,3 +15,5 @@ A first version sent the keep-alive at the first check. That doubled the worst c
 **Tests.** `KeepAliveMonitorTest`, and two cases of `ReconnectionTest` with a relay.
 
 **Cost.** At most one frame of 5 bytes in 6 s on a connection with unanswered input, and none on others. With 400 hosts that bounds a host to 133 frames a second, by calculation. A peer that is paused for over 12 s can lose its connections, as in a partition.
+
+**Measured** with five managers on two cores at 5 requests/s. After all relays stalled, requests that started in the next 12 s failed, and later ones succeeded. Pauses of one manager for 2 s and 10 s closed no connection.
