@@ -27,7 +27,6 @@ import io.cordon.replica.dispute.HeaderDisputes;
 import io.cordon.replica.dispute.HeaderInbox;
 import io.cordon.replica.dispute.OverdueReports;
 import io.cordon.replica.endorsement.EndorsementRequester;
-import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.endorsement.StorageRequester;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
@@ -78,7 +77,6 @@ final class Replica implements ExecutionPipeline.Listener {
   final ChangeHistory changes;
   final StoredResultLimit storedResults;
   final EndorsementRequester endorsements;
-  final LearnerComplainant complainant;
   final ClientResultSizes clientResults = new ClientResultSizes();
   private final CheckpointReporter reporter;
 
@@ -121,10 +119,8 @@ final class Replica implements ExecutionPipeline.Listener {
     proposer =
         new Proposer(context, role, batches, execution, voter, storageRequester::addProposal);
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
-    complainant = new LearnerComplainant(context, role, order, execution, adapter);
     endorsements =
-        new EndorsementRequester(
-            context, role, order, batches, execution, checkpoints, proposer, complainant);
+        new EndorsementRequester(context, role, order, batches, execution, checkpoints, proposer);
     fetcher =
         new HistoryFetcher(
             context, role, order, batches, height -> missingBatchClaims.submitClaim(this, height));
@@ -142,7 +138,7 @@ final class Replica implements ExecutionPipeline.Listener {
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
-    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes, complainant);
+    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
     compactor = new Compactor(context, role, store, checkpoints);
   }
 

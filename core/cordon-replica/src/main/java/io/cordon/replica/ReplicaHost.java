@@ -389,9 +389,6 @@ public final class ReplicaHost {
         routeHeader(header, copy -> copy.headers.acceptHeader(host, header));
       }
     }
-    for (var query : message.getSignerQueriesList()) {
-      replicas.getCopies(query.getShard()).forEach(c -> c.complainant.acceptQuery(host, query));
-    }
   }
 
   private void routeHeader(SignedHeader header, Consumer<Replica> handler) {

@@ -2,7 +2,6 @@ package io.cordon.replica.dispute;
 
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.AnswerClock;
 import io.cordon.replica.host.ReplicaContext;
@@ -32,7 +31,6 @@ public final class HeaderInbox {
   private final ExecutionPipeline execution;
   private final Proposer proposer;
   private final HeaderDisputes disputes;
-  private final LearnerComplainant complainant;
   private final TreeMap<Long, List<WaitingHeader>> waitingHeaders = new TreeMap<>();
   private final Map<Integer, Integer> waitingCounts = new HashMap<>();
 
@@ -41,14 +39,12 @@ public final class HeaderInbox {
       OrderLog order,
       ExecutionPipeline execution,
       Proposer proposer,
-      HeaderDisputes disputes,
-      LearnerComplainant complainant) {
+      HeaderDisputes disputes) {
     this.context = context;
     this.order = order;
     this.execution = execution;
     this.proposer = proposer;
     this.disputes = disputes;
-    this.complainant = complainant;
   }
 
   public void acceptHeader(int source, SignedHeader header) {
@@ -117,7 +113,6 @@ public final class HeaderInbox {
         && source == header.getSignature().getHost()) {
       context.slowSigners.recordTimely(source);
     }
-    complainant.acceptHeader(source, header);
     if (proposer.findCollector(order.getPosition(height).entry)
         instanceof SignatureCollector collector) {
       collector.addUnverified(header, source);

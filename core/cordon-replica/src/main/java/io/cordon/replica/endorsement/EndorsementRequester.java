@@ -89,7 +89,6 @@ public final class EndorsementRequester {
   private final ProofSource proofs;
   private final ProofSender sender;
   private final EndorserSelector selector;
-  private final LearnerComplainant complainant;
   private final TreeMap<Long, Demand> receiptDemands = new TreeMap<>();
   private final Map<Long, SignatureCollector> collectors = new HashMap<>();
   private @Nullable Demand checkpointDemand;
@@ -106,8 +105,7 @@ public final class EndorsementRequester {
       BatchStore batches,
       ExecutionPipeline execution,
       CheckpointTracker checkpoints,
-      Proposer proposer,
-      LearnerComplainant complainant) {
+      Proposer proposer) {
     this.context = context;
     this.role = role;
     this.order = order;
@@ -116,7 +114,6 @@ public final class EndorsementRequester {
     proofs = new ProofSource(context, execution, checkpoints);
     selector = new EndorserSelector(context, role);
     sender = new ProofSender(context, role.getShard(), proofs, selector);
-    this.complainant = complainant;
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
@@ -145,7 +142,6 @@ public final class EndorsementRequester {
       }
     }
     requestCheckpointEndorsements();
-    complainant.handleTick();
     proofs.dropOldItems(getFirstAwaitedHeight(), role.getLatestCheckpoint().getHeight());
   }
 
@@ -270,7 +266,6 @@ public final class EndorsementRequester {
       }
     }
     if (collector.hasUsedEndorser()) {
-      complainant.recordEndorsedReceipt();
       demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
     } else if (collector.countMissingEndorsements() <= 0) {
       holderReceiptMs = context.answerClock.getTimeMs();
