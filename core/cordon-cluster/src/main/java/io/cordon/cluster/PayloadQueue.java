@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.ordering.PackedVotes;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
@@ -148,6 +149,10 @@ public final class PayloadQueue {
                         .setHost(host)
                         .setBundleDigest(digest)
                         .setByProposer(bundled.getFirst().getByProposer())
+                        .setSerialSum(
+                            bundled.stream()
+                                .mapToLong(vote -> ReplicaIds.getSerial(vote.getReplicaId()))
+                                .sum())
                         .setBatchMask(
                             bundled.stream()
                                 .mapToInt(vote -> 1 << vote.getBundleIndex())

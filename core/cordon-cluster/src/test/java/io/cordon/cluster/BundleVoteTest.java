@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.StateRecord;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.OrderEntry;
@@ -86,6 +88,7 @@ class BundleVoteTest {
     for (int index = 0; index < 2; index++) {
       submission
           .addVotesBuilder()
+          .setReplicaId(getReplicaId(index, 3))
           .setBundleDigest(Bundles.hashBundle(bundle))
           .setBundleIndex(index);
     }
@@ -129,6 +132,15 @@ class BundleVoteTest {
         .addBundleVotesBuilder()
         .setHost(host)
         .setBundleDigest(Bundles.hashBundle(bundle))
+        .setSerialSum(
+            IntStream.range(0, 2)
+                .filter(shard -> (batchMask >> shard & 1) != 0)
+                .mapToLong(shard -> ReplicaIds.getSerial(getReplicaId(shard, host)))
+                .sum())
         .setBatchMask(batchMask);
+  }
+
+  private long getReplicaId(int shard, int host) {
+    return Views.findByHost(driver.getMembers(shard), host).getReplicaId();
   }
 }

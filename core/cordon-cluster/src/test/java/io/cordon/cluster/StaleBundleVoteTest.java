@@ -3,7 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Views;
@@ -51,10 +51,6 @@ class StaleBundleVoteTest {
 
   /** The vote and the joins travel in different blocks, which can be committed in either order. */
   @Test
-  @ExpectedFailure(
-      reason =
-          "A bundled vote names only its host, so it counts for a copy that never had the batch",
-      messagePattern = "batches ordered with the retired learner's vote")
   void aLateVoteDoesNotCountForTheNextLearnerOnItsHost() {
     driver.getPayload(learner.getDomain()).addResignedReplicaIds(learner.getReplicaId());
     driver.runFor(500);
@@ -82,6 +78,7 @@ class StaleBundleVoteTest {
         .addBundleVotesBuilder()
         .setHost(voter.getHost())
         .setBundleDigest(Bundles.hashBundle(bundle))
+        .setSerialSum(ReplicaIds.getSerial(voter.getReplicaId()))
         .setBatchMask(1);
   }
 }

@@ -47,7 +47,11 @@ public final class PayloadLimits {
 
   private static final int COPIES_PER_REPORT = 4;
 
+  /** The limit before {@link ProtocolFeature#BOUND_BUNDLE_VOTES}. */
+  private static final int MAX_UNBOUND_BUNDLE_VOTE_BYTES = 42;
+
   private final Genesis genesis;
+  private final boolean bindsBundleVotes;
   private final boolean hasLearners;
   private final int configuredVoteQuota;
   private final long shardCount;
@@ -59,6 +63,7 @@ public final class PayloadLimits {
 
   public PayloadLimits(Genesis genesis, int protocolVersion) {
     this.genesis = genesis;
+    bindsBundleVotes = ProtocolFeature.BOUND_BUNDLE_VOTES.isEnabled(protocolVersion);
     hasLearners = ProtocolFeature.LEARNERS.isEnabled(protocolVersion);
     List<InitialShard> shards = InitialShard.listShards(genesis);
     shardCount = InitialShard.getMaxShardCount(genesis);
@@ -165,10 +170,14 @@ public final class PayloadLimits {
         throw new InvalidMessageException(
             "section %s exceeds its quota of %d records", section, getQuota(section, roster));
       }
+      int maxBytes =
+          section == PayloadSection.BUNDLE_VOTES && !bindsBundleVotes
+              ? MAX_UNBOUND_BUNDLE_VOTE_BYTES
+              : section.getMaxRecordBytes();
       for (Object record : records) {
-        if (!section.isWithinSizeLimit(record)) {
+        if (record instanceof MessageLite message && message.getSerializedSize() > maxBytes) {
           throw new InvalidMessageException(
-              "a record of section %s exceeds %d bytes", section, section.getMaxRecordBytes());
+              "a record of section %s exceeds %d bytes", section, maxBytes);
         }
       }
     }

@@ -41,7 +41,7 @@ final class BlockFiller extends ForwardingLogApplication {
   private final AttackContext attack;
   private List<Member> ownHolders = List.of();
   private List<Member> correctHolders = List.of();
-  private final ArrayDeque<ByteString> unvotedBundles = new ArrayDeque<>();
+  private final ArrayDeque<Bundle> unvotedBundles = new ArrayDeque<>();
 
   BlockFiller(AttackContext attack, LogApplication application) {
     super(application);
@@ -122,14 +122,7 @@ final class BlockFiller extends ForwardingLogApplication {
     return switch (section) {
       case VOTES -> createVote(ownId);
       case BUNDLES -> createBundle();
-      case BUNDLE_VOTES ->
-          BundleVote.newBuilder()
-              .setHost(
-                  ownHolders.isEmpty() ? attack.host().host() : drawMember(ownHolders).getHost())
-              .setBundleDigest(
-                  unvotedBundles.isEmpty() ? drawDigest() : unvotedBundles.removeFirst())
-              .setBatchMask((1 << Limits.MAX_BUNDLE_BATCHES) - 1)
-              .build();
+      case BUNDLE_VOTES -> createBundleVote();
       case CHECKPOINT_REPORTS ->
           CheckpointReport.newBuilder()
               .setReplicaId(ownId)
@@ -180,8 +173,27 @@ final class BlockFiller extends ForwardingLogApplication {
           .setExpiryMs(vote.getExpiryMs())
           .setBatchKib(vote.getBatchKib());
     }
-    unvotedBundles.add(Bundles.hashBundle(bundle.build()));
+    unvotedBundles.add(bundle.build());
     return bundle.build();
+  }
+
+  /** The log counts it for each batch whose shard the host holds. */
+  private BundleVote createBundleVote() {
+    int host = ownHolders.isEmpty() ? attack.host().host() : drawMember(ownHolders).getHost();
+    BundleVote.Builder vote = BundleVote.newBuilder().setHost(host);
+    if (!(unvotedBundles.poll() instanceof Bundle bundle)) {
+      return vote.setBundleDigest(drawDigest())
+          .setBatchMask((1 << Limits.MAX_BUNDLE_BATCHES) - 1)
+          .build();
+    }
+    for (int index = 0; index < bundle.getBatchesCount(); index++) {
+      if (Views.findReplicaOn(attack.getView().getGroup(bundle.getBatches(index).getShard()), host)
+          instanceof Member voter) {
+        vote.setBatchMask(vote.getBatchMask() | (1 << index))
+            .setSerialSum(vote.getSerialSum() + ReplicaIds.getSerial(voter.getReplicaId()));
+      }
+    }
+    return vote.setBundleDigest(Bundles.hashBundle(bundle)).build();
   }
 
   /** Each opens a tally, and evicts an earlier one. A learner holds only a proposer's tally. */

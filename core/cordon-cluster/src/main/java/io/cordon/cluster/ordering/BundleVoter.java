@@ -4,9 +4,9 @@ import io.cordon.cluster.state.DomainBlock;
 import io.cordon.protocol.proto.BundleVote;
 
 /** One committed {@link BundleVote}, of a host of the block's domain. */
-record BundleVoter(DomainBlock block, int host, int batchMask, boolean byProposer) {
+record BundleVoter(DomainBlock block, int host, int batchMask, boolean byProposer, long serialSum) {
   BundleVoter(DomainBlock block, BundleVote vote) {
-    this(block, vote.getHost(), vote.getBatchMask(), vote.getByProposer());
+    this(block, vote.getHost(), vote.getBatchMask(), vote.getByProposer(), vote.getSerialSum());
   }
 
   BundleVote toEarlyVote() {
@@ -14,6 +14,7 @@ record BundleVoter(DomainBlock block, int host, int batchMask, boolean byPropose
         .setHost(host)
         .setBatchMask(batchMask)
         .setByProposer(byProposer)
+        .setSerialSum(serialSum)
         .build();
   }
 }

@@ -1,11 +1,17 @@
 package io.cordon.cluster.ordering;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
+import io.cordon.cluster.state.GroupState;
+import io.cordon.cluster.state.MemberState;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.protocol.Bundles;
 import io.cordon.protocol.PayloadSection;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.Payload;
@@ -45,7 +51,15 @@ final class BundleVotes {
     for (BundleVote vote : payload.getBundleVotesList()) {
       remainingCount -= PayloadSection.getCost(vote);
       if (remainingCount >= 0 && state.isHostOfDomain(vote.getHost(), block.domain())) {
-        getVoters(vote.getBundleDigest()).add(new BundleVoter(block, vote));
+        boolean isBound = state.isEnabled(ProtocolFeature.BOUND_BUNDLE_VOTES);
+        getVoters(vote.getBundleDigest())
+            .add(
+                new BundleVoter(
+                    block,
+                    vote.getHost(),
+                    vote.getBatchMask(),
+                    vote.getByProposer(),
+                    isBound ? vote.getSerialSum() : 0));
       }
     }
   }
@@ -58,6 +72,9 @@ final class BundleVotes {
         (digest, voters) -> {
           RecentBundle.Builder recent = findOrAddBundle(digest);
           if (recent.hasBundle()) {
+            if (state.isEnabled(ProtocolFeature.BOUND_BUNDLE_VOTES)) {
+              voters.removeIf(voter -> !hasSameReplicas(recent.getBundle(), voter));
+            }
             votes.addBundle(recent.getBundle(), voters);
           } else {
             voters.forEach(voter -> recent.addEarlyVotes(voter.toEarlyVote()));
@@ -69,6 +86,40 @@ final class BundleVotes {
         && state.bundles.firstEntry().getValue().getFirstCommitIndex() <= oldestIndex) {
       state.bundles.pollFirstEntry();
     }
+  }
+
+  /**
+   * Returns whether the host still has the replicas that voted. A shard's serial numbers only rise,
+   * so a later replica, which can lack the batch, changes the sum.
+   */
+  private boolean hasSameReplicas(Bundle bundle, BundleVoter voter) {
+    long serialSum = 0;
+    for (int index = 0; index < Math.min(bundle.getBatchesCount(), Integer.SIZE); index++) {
+      if ((voter.batchMask() >> index & 1) != 0) {
+        long replicaId = findReplicaId(bundle.getBatches(index).getShard(), voter);
+        if (replicaId == 0) {
+          return false;
+        }
+        serialSum += ReplicaIds.getSerial(replicaId);
+      }
+    }
+    return serialSum == voter.serialSum();
+  }
+
+  /** Returns the id of the voter's learner or member of {@code shard}, or 0. */
+  private long findReplicaId(int shard, BundleVoter voter) {
+    if (shard < 0 || shard >= state.groups.size()) {
+      return 0;
+    }
+    GroupState group = state.groups.get(shard);
+    int domain = voter.block().domain();
+    if (group.getCandidateHost(domain) == voter.host()) {
+      return requireNonNull(group.findCandidateInDomain(domain)).getMember().getReplicaId();
+    }
+    return group.findMemberInDomain(domain) instanceof MemberState member
+            && member.host == voter.host()
+        ? member.id
+        : 0;
   }
 
   private void addBundle(Bundle bundle) {

@@ -73,11 +73,12 @@ public final class Joins {
   }
 
   /**
-   * A vote that waits for its bundle names no replica id, and can be that of an earlier copy on
-   * {@code host}. The host's other copies repeat their votes.
+   * In protocol 5, a vote that waits for its bundle names no replica id, and can be that of an
+   * earlier copy on {@code host}. The host's other copies repeat their votes.
    */
   private void removeEarlyVotes(int host) {
-    if (state.isEnabled(ProtocolFeature.CURRENT_BUNDLE_VOTERS)) {
+    if (state.isEnabled(ProtocolFeature.CURRENT_BUNDLE_VOTERS)
+        && !state.isEnabled(ProtocolFeature.BOUND_BUNDLE_VOTES)) {
       for (RecentBundle.Builder bundle : state.bundles.values()) {
         List<BundleVote> votes =
             bundle.getEarlyVotesList().stream().filter(vote -> vote.getHost() != host).toList();

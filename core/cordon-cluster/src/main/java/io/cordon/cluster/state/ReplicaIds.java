@@ -11,6 +11,10 @@ public final class ReplicaIds {
     return serial * Limits.MAX_OBJECTS + shard;
   }
 
+  public static long getSerial(long replicaId) {
+    return replicaId / Limits.MAX_OBJECTS;
+  }
+
   public static int getShard(long replicaId) {
     return Math.floorMod(replicaId, Limits.MAX_OBJECTS);
   }
