@@ -18,6 +18,8 @@ Always requiring `--first-start` was rejected. It would be in every installation
 
 **What remains.** A program that avoids the update on purpose, with `O_NOATIME` or from a snapshot of the file system: `aKeyThatWasCopiedWithTheNoatimeFlagIsNoFirstStart`, an expected failure. The key and its marker then equal those of a new key.
 
+**Considered for 0.6.0, and not built.** The key file could name its marker, so that a manager deletes it or refuses to start. That helps only if the original is on the same machine and visible in the unit's sandbox, so not for a snapshot, and earlier client libraries would refuse the new key files. A marker that is valid for one boot would catch a machine that is rolled back, but not a copy, and a reboot during an installation would then need `--first-start`. The cause is that there are two ways to a first start: the directory from `init`, and `init-host`. Removing one breaks a documented installation.
+
 **Test.** `InitHostTest.aKeyThatReturnsBesideItsLeftoverMarkerIsNoFirstStart` failed without the fix. The finder's script passes.
 
 **Cost.** A key that an earlier release generated, whose file was moved or given another owner, or that is on such a file system, needs `init-host --first-start` for its first start.

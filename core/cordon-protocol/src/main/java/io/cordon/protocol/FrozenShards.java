@@ -21,7 +21,11 @@ public final class FrozenShards {
   }
 
   public static String describeFreeze(int shard) {
-    return "shard %d is frozen until operators apply the change of 'cordon service recover', or unfreeze_object"
-        .formatted(shard);
+    return describeFreeze("shard " + shard);
+  }
+
+  public static String describeFreeze(String shardName) {
+    return shardName
+        + " is frozen until operators apply the change of 'cordon service recover', or unfreeze_object";
   }
 }

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardOperationsIT {
+  private static final String COUNTER_REQUEST = "{\"counter\":\"a\"}";
+
   @TempDir Path directory;
 
   @Test
@@ -61,6 +63,44 @@ class ShardOperationsIT {
       assertThat(runCommand("events --genesis %s", cluster.genesis).assertExitCode(0).output())
           .containsSubsequence("operator_change", "shard_split", "objects=2-3", "drain_started");
       cluster.assertNoSanction();
+    }
+  }
+
+  /** Both counters are in the child, which can be captured, because q and f are both 2. */
+  @Test
+  void aFailedServiceInAChildIsRecoveredWithItsWholeShard() throws Exception {
+    String step = "(name.length == 1 ? 1 : %s.size())".formatted(CounterJars.EXHAUST_HEAP);
+    CounterJars.buildJar(directory.resolve("service.jar"), step, "");
+    Path spec =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "{objects: 16, shards: 1, replicas: 2, domains: 7, port: %d, clients: 1, service: {jar: service.jar}}"
+                .formatted(ReservedPorts.reservePorts(14)));
+    try (OperatedCluster cluster = new OperatedCluster(directory.resolve("cluster"))) {
+      runCommand("init --spec %s --output %s", spec, cluster.root).assertExitCode(0);
+      cluster.startManagersWithSmallHeaps();
+      Path key = cluster.root.resolve("clients/client-0000.key");
+      JsonNode first = cluster.sendRequest(key, COUNTER_REQUEST).assertExitCode(0).parseJson();
+      assertThat(first.at("/receipt/object").asInt()).isPositive();
+      cluster.applyChange("split_shard: {shard: 0, first_moved_object: 1}");
+      runReport(cluster, "wait");
+      assertThat(cluster.sendRequest(key, "{\"counter\":\"oversized\"}").exitCode()).isNotZero();
+
+      Path change = directory.resolve("recover.json");
+      String recover = "service recover --object 9,15 --genesis %s --output %s";
+      assertThat(runCommand(recover, cluster.genesis, change).assertExitCode(1).error())
+          .contains("shard 1 (objects 1-15) has no receipt", "freeze_object: 1");
+      cluster.applyChange("freeze_object: 15");
+      assertThat(runCommand("status --genesis %s", cluster.genesis).assertExitCode(1).output())
+          .contains("shard 1 (objects 1-15) is frozen");
+      runCommand(recover, cluster.genesis, change).assertExitCode(0);
+      cluster
+          .submitChange(change, cluster.getOperatorKey(0), cluster.getOperatorKey(1))
+          .assertExitCode(0);
+
+      runReport(cluster, "wait");
+      assertThat(cluster.sendRequest(key, COUNTER_REQUEST).parseJson().at("/result/value").asInt())
+          .isEqualTo(2);
     }
   }
 

@@ -175,7 +175,7 @@ final class StatusReport {
                   ShardNames.describeShard(view), view.getMembersCount(), Views.getQuorum(view)));
     }
     if (FrozenShards.isFrozen(globalState, view.getShard())) {
-      problems.add(FrozenShards.describeFreeze(view.getShard()));
+      problems.add(FrozenShards.describeFreeze(ShardNames.describeShard(view)));
     }
     if (logRunning && !globalState.getTimeUnconfirmed()) {
       explainUnavailability(view, roster, statuses).ifPresent(problems::add);
