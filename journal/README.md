@@ -31,6 +31,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)
 - [State transfer and stalled batches](replica-transfer-and-stalls.md)
 - [The cost of a state transfer](transfer-cost.md)
+- [Transfers without a vacancy use idle time](background-transfers.md)
 - [Request authentication](request-authentication.md)
 - [Conflicting histories](conflicting-histories.md)
 
@@ -88,6 +89,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Every request starts from the same heap](request-isolation.md)
 - [Jars run in a deterministic JVM](service-process.md)
 - [Endorsers keep partial copies](partial-copies.md)
+- [Proofs start only after silence, and have a fixed share](bounded-proofs.md)
 
 ## Operations
 

@@ -23,3 +23,5 @@ So a fix needs real requests through a second proposer, which the table rejects.
 
 **Tests.** `LearnerAttackTest.oneHostileMemberSpreadsItsObjectToNoFurtherDomain` was an expected failure. A second test also sends the request for checks.
 `StallingLearnerTest` passes unchanged, so proofs that learners cause still end within 30 s.
+
+**In version 6,** no complaint about proofs adds copies, so the checks and their tests are deleted.
