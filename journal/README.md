@@ -74,6 +74,7 @@ Each entry records one decision or check, with its options and measurements as t
 ## Clients and services
 
 - [What a client may conclude](client-outcomes.md)
+- [Clients and the test kit with shards](client-shards.md)
 - [A receipt's size and its client's name](receipt-size.md)
 - [Gateway access and speed](gateway.md)
 - [Explaining a slow request](request-tracing.md)

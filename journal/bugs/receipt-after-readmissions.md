@@ -15,3 +15,17 @@ Verifiers of 0.4.0 report version 5 as a newer format.
 
 **What remains.** Receipts that earlier releases issued lack the signatures. Growth, or adding a domain again after `remove_domain`, raises f by an amount that no earlier receipt can anticipate.
 `ReadmissionReceiptTest.aReceiptOfVersion4VerifiesAfterReadmissionsRaiseFByTwo` is the expected failure for the first case, and `aReceiptVerifiesAfterAddedDomainsRaiseFByTwo` for the second.
+
+## Why no verifier can accept the rest
+
+Let a record have s signing domains, and let f later reach s. In one run the request executes and the record is stored. In another it never executes; the cluster grows, and the attacker takes those s domains, as it then may.
+It signs the same header under the same public certificate, and Ed25519 gives the same bytes. So a verifier separates the two only by something that differs in its anchor. These were worked through on paper for 0.6.0:
+
+| option | outcome |
+|---|---|
+| The statement that ends an epoch seals its results | It covers the order and the state roots, and no result of a read or a denial. A stored record also has no path to a root that was computed after it. |
+| `epochs.json` lists the digest of every header before a rise of f | Sound, and needs no path. With 20 shards at 20 heights a second, 16-byte digests take 550 MB a day, which every host would keep for ever. No encoding is much smaller: rejecting a forged header with probability 1 - 2^-k takes k bits for each genuine one. It helps no released receipt. |
+| Receipts have more signatures | At most D - f can be required, which lasts until the cluster doubles. With f silent domains, that is a copy in every domain. It helps no released receipt. |
+| R15 counts only the domains that existed in the record's epoch | It assumes at most the earlier f among them, which weakens the threat model |
+
+A write can still be confirmed, by the running cluster and not offline: the [change feed](../../docs/change-feed.md) verifies its request and result under the current f.

@@ -164,6 +164,7 @@ def generate_outcome_lines(directory: Path, report: dict[str, Any]) -> Iterator[
     yield f"Longest outage of an object: {report['max_object_outage_ms']:.0f} ms"
     if (hosts := report.get("correct_purgatory_hosts")) is not None:
         yield f"Correct hosts in purgatory: {len(hosts)} {' '.join(hosts)}".rstrip()
+    yield f"Substitutions: {len(report.get('substitutions', []))}"
     for name in ("recoveries", "splits", "violations", "captured_violations", "undecided"):
         if name in report:
             yield f"{name.replace('_', ' ').capitalize()}: {len(report[name])}"

@@ -65,6 +65,21 @@ class ScenarioIT {
   }
 
   @Test
+  void splitsUnderLoadFailNoRequest() throws Exception {
+    JsonNode report =
+        runScenario(
+            "--domains 4 --objects 8 --replicas 4 --shards 2",
+            """
+            {"at_ms":2000,"action":"split","shard":0}
+            {"at_ms":4000,"action":"split","object":5}
+            """,
+            8);
+    assertThat(report.get("splits").findValuesAsText("objects")).containsExactly("2-3", "5");
+    assertThat(report.get("requests_failed").asInt()).isZero();
+    assertThat(report.get("purgatory_hosts")).isEmpty();
+  }
+
+  @Test
   void killingEveryProcessLosesNoCertifiedWrite() throws Exception {
     JsonNode report =
         runScenario(

@@ -116,7 +116,7 @@ public final class RecoveryAnalysis {
           new Recovery(
               fault.fault().atMs(),
               Json.formatEnum(fault.fault().action()),
-              caused.size(),
+              caused.stream().mapToInt(conviction -> conviction.objects.getObjectCount()).sum(),
               caused.getFirst().timeMs - fault.getTimeMs(),
               replacedMs == Long.MAX_VALUE ? null : replacedMs - fault.getTimeMs(),
               requests.findFirstReceiptNs(replacedMs) instanceof Long receiptNs

@@ -68,6 +68,38 @@ class ReportBuilderTest {
   }
 
   @Test
+  void failuresCountAsAShareOfTheRequestsFromTheFirstFaultOn() {
+    for (int second = 0; second < 10; second++) {
+      addRequest(second * 1000, 10, second == 1 || second == 7 ? null : SIGNERS);
+    }
+    addFault(6000, Fault.Action.PAUSE, 0);
+    Report report = buildReport();
+    assertThat(report.management().fromFault())
+        .isEqualTo(new RequestWindow(6000, 4, 1, 25, new Latency(10, 5000, 5000, 5000)));
+    assertThat(report.management().beforeFault().requestsSent()).isEqualTo(6);
+    assertThat(report.windows()).extracting(RequestWindow::startMs).containsExactly(0L, 5000L);
+    assertThat(report.windows()).allMatch(window -> window.failedPercent() == 20);
+  }
+
+  @Test
+  void aCapturedChildCapturesOnlyItsOwnObjects() {
+    records.clear();
+    addShardView(0, 0, List.of(0, 4), 0, 1, 2, 3, 4);
+    ManagementRecord.Builder split = createRecord(1000);
+    split.getShardSplitBuilder().setChild(1);
+    records.add(split.build());
+    addShardView(1000, 0, List.of(0, 2), 0, 1, 2, 3, 4);
+    addShardView(1000, 1, List.of(2, 4));
+    addShardView(1700, 1, List.of(2, 4), 2, 3, 4, 5, 6);
+    addFault(3000, Fault.Action.COMPROMISE, 3, 4, 5, 6);
+    addRequest(500, 10, SIGNERS);
+    Report report = buildReport();
+    assertThat(report.management().capturedObjects()).containsExactly(2, 3);
+    assertThat(report.management().splits()).containsExactly(new Split(1000, 0, 1, "2-3", 700L));
+    assertThat(report.violations()).isEmpty();
+  }
+
+  @Test
   void attributesEachRecoveryToItsFault() {
     addRequest(0, 900, SIGNERS);
     addRequest(1500, 70, SIGNERS);
@@ -229,6 +261,14 @@ class ReportBuilderTest {
     if (removedDomain >= 0) {
       change.addRemovalsBuilder().setCause(cause).getMemberBuilder().setHost(2 * removedDomain);
     }
+    records.add(createRecord(timeMs).setViewChange(change).build());
+  }
+
+  private void addShardView(long timeMs, int shard, List<Integer> objectRanges, int... domains) {
+    ViewChange.Builder change = ViewChange.newBuilder();
+    change.getViewBuilder().setShard(shard).setReplicaCount(5).addAllObjectRanges(objectRanges);
+    IntStream.of(domains)
+        .forEach(domain -> change.getViewBuilder().addMembers(createMember(2 * domain)));
     records.add(createRecord(timeMs).setViewChange(change).build());
   }
 
