@@ -52,11 +52,11 @@ final class Splits {
                         && other.split.getChild() == group.shard);
   }
 
+  /** A vacancy does not delay a split, because a hostile or excluded domain can make it last. */
   void tryStartSplit(GroupState group, ObjectSet movedObjects) {
     if (state.getActiveMs() < group.split.getDeadlineMs()
         || isUnsettled(group)
         || !isSteady(group)
-        || group.hasVacancy()
         || group.checkpoints.awaitsCopies()
         || group.checkpoints.pending.size() > MAX_PENDING_CHECKPOINTS) {
       return;
