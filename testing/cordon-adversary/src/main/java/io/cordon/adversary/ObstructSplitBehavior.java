@@ -16,7 +16,10 @@ record ObstructSplitBehavior(AttackContext attack, Tactic tactic) implements Beh
     WITHHOLD,
     /** Reports a wrong root while a split is pending, the same from every colluder. */
     FORGE_CHECKPOINT,
-    /** Claims that a new shard has started from another root, in its joins and its reports. */
+    /**
+     * Reports wrong roots of a new shard. A third of the domains start from the right root, a third
+     * name another in their reports, and a third also in their joins.
+     */
     FORGE_START
   }
 
@@ -40,7 +43,9 @@ record ObstructSplitBehavior(AttackContext attack, Tactic tactic) implements Beh
         return;
       }
       if (tactic == Tactic.FORGE_START && isOfNewShard(report.getReplicaId())) {
-        report.setStartStateRoot(forgeRoot(report.getStartStateRoot()));
+        if (attack.host().domain() % 3 != 1) {
+          report.setStartStateRoot(forgeRoot(report.getStartStateRoot()));
+        }
         report.setStateRoot(forgeRoot(report.getStateRoot()));
       } else if (tactic == Tactic.FORGE_CHECKPOINT) {
         report.setStateRoot(forgeRoot(report.getStateRoot()));
@@ -55,8 +60,8 @@ record ObstructSplitBehavior(AttackContext attack, Tactic tactic) implements Beh
         attack.countAction("joins_withheld", 1);
         return;
       }
-      // Odd domains join with the right root, and can then lie in a report.
-      if (tactic == Tactic.FORGE_START && attack.host().domain() % 2 == 0) {
+
+      if (tactic == Tactic.FORGE_START && attack.host().domain() % 3 == 0) {
         join.setCheckpointStateRoot(forgeRoot(join.getCheckpointStateRoot()));
       }
     }

@@ -1,12 +1,14 @@
 package io.cordon.simulator;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.ObjectDirectory;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.protocol.Invariants;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.replica.host.InitialStateSource;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -30,21 +32,30 @@ final class PreloadedState {
     return LARGE_STATE.getRoot();
   }
 
+  /** {@code root} is the root of one of the two states. */
   static void preloadFirstObject(Genesis.Builder genesis, ByteString root) {
-    if (genesis.getShardsCount() == 0) {
-      genesis.getObjectsBuilder(0).setInitialStateRoot(root);
+    genesis.getObjectsBuilder(0).setInitialStateRoot(root);
+    if (genesis.getShardsCount() > 0) {
+      genesis
+          .getShardsBuilder(0)
+          .setInitialStateRoot(findState(genesis.build(), 0).orElseThrow().getRoot());
     }
   }
 
-  /** Returns a source that has the state of each object whose genesis root is one of these. */
+  /** Returns a source that has the state of each shard whose genesis root is one of these. */
   static InitialStateSource createSource(Genesis genesis) {
-    return InitialStateSource.createFromStates(object -> findState(genesis, object));
+    return InitialStateSource.createFromStates(shard -> findState(genesis, shard));
   }
 
-  static Optional<ObjectState> findState(Genesis genesis, int object) {
-    return Stream.of(STATE, LARGE_STATE)
-        .filter(state -> state.hasRoot(genesis.getObjects(object).getInitialStateRoot()))
-        .findFirst();
+  /** In a genesis that lists shards, only object 0 can have data. */
+  static Optional<ObjectState> findState(Genesis genesis, int shard) {
+    Optional<ObjectState> objectState =
+        Stream.of(STATE, LARGE_STATE)
+            .filter(state -> state.hasRoot(genesis.getObjects(shard).getInitialStateRoot()))
+            .findFirst();
+    return genesis.getShardsCount() == 0
+        ? objectState
+        : objectState.map(state -> ObjectDirectory.combineStates(Map.of(0, state)));
   }
 
   private static ObjectState buildState(int entryCount) {

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagerMessage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -37,6 +38,9 @@ final class SimulatedClient implements ClientEnvironment {
 
   /** Delays each call before it enters the network. Lowering it reorders calls. */
   long sendDelayMs;
+
+  /** Sees each reply with its host, before the core verifies it. */
+  BiConsumer<Integer, ByteString> replyListener = (_, _) -> {};
 
   /** The core counts its call ids from zero. */
   private long nextCallId = 1L << 62;
@@ -106,6 +110,7 @@ final class SimulatedClient implements ClientEnvironment {
         .connectClient(
             host,
             reply -> {
+              replyListener.accept(host, reply);
               if (callbacksByCallId.isEmpty()
                   || !completeCall(Messages.parseTrusted(ManagerMessage.parser(), reply))) {
                 core.onMessage(host, reply);

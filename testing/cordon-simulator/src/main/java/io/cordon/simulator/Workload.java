@@ -69,6 +69,10 @@ final class Workload {
             new SimulatedClient(cluster, () -> 0),
             new SimulatedClient(cluster, cluster.getHost(0)::getClockSkewMs));
     clients.forEach(client -> client.getCore().getAuditor().setListener(revokedReceipts::add));
+    clients.forEach(
+        client ->
+            client.replyListener =
+                (host, reply) -> checker.checkReply(cluster.getHost(host).getDomain(), reply));
     clients.forEach(client -> client.getCore().start());
   }
 
@@ -98,6 +102,11 @@ final class Workload {
               Invariant.WRITES_READ_BACK.checkCondition(
                   status == Status.FOUND, "registered prescription %s is %s", id, status));
     }
+  }
+
+  /** Omits the writes so far from {@link #readBackWrites}, because operators discard them. */
+  void forgetWrites() {
+    registeredIds.clear();
   }
 
   List<Completion> getCompletions() {
@@ -183,7 +192,7 @@ final class Workload {
         });
   }
 
-  private void submitRequest(SignedRequest request, Consumer<Outcome> callback) {
+  void submitRequest(SignedRequest request, Consumer<Outcome> callback) {
     checker.onSubmitted(request.getRequest());
     drawClient()
         .getCore()
@@ -204,6 +213,10 @@ final class Workload {
   }
 
   private SignedRequest signRequest(PrescriptionRequest operation) {
+    return signRequest(operation, DEADLINE_MS);
+  }
+
+  SignedRequest signRequest(PrescriptionRequest operation, long lifetimeMs) {
     EncodedRequest encoded = operation.encode();
     return keys.signRequest(
         Request.newBuilder()
@@ -211,7 +224,7 @@ final class Workload {
             // The client that submits the request tags it only if the session is its own.
             .setSessionId(drawClient().getCore().getSessionId())
             .setRequestId(ByteString.copyFromUtf8(Long.toString(nextRequestId++)))
-            .setDeadlineMs(clients.getLast().getLogTimeEstimator().getLogTimeMs() + DEADLINE_MS)
+            .setDeadlineMs(clients.getLast().getLogTimeEstimator().getLogTimeMs() + lifetimeMs)
             .setObject(encoded.getObjectIndex(keys.getIdentity().getObjectCount()))
             .setPayload(ByteString.copyFrom(encoded.payload()))
             .build());

@@ -4,19 +4,24 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cordon.cluster.proto.SplitRecord;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.simulator.PatchingClassLoader.Patch;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.faults.FaultKind;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Alters one production method at class loading, and expects some seed to report the bug. */
@@ -83,6 +88,75 @@ class PlantedBugTest {
     }
   }
 
+  /**
+   * Runs a split with a host that proposes other shards' requests. In odd seeds the child stalls.
+   */
+  public static final class SplitSeedRunner implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      int hostileDomain = (int) (seed % 4);
+      SplitCluster cluster =
+          new SplitCluster(
+              SplitCluster.createBuilder(4, 4, 0).setPlacementSeed(seed),
+              List.of(hostileDomain),
+              List.of("cross-shard"));
+      return cluster
+          .runAndGetResult(
+              () -> {
+                cluster.simulation.compromiseDomain(hostileDomain);
+                cluster.simulation.runForMs(2_000);
+                if (seed % 2 == 0) {
+                  cluster.splitUntil(SplitCluster.Stage.SETTLED);
+                } else {
+                  cluster.splitWithStalledChild();
+                }
+                cluster.simulation.runForMs(2_000);
+              })
+          .getFailureKind();
+    }
+  }
+
+  @Test
+  void detectsAParentThatOrdersRequestsDuringItsSplit() throws ReflectiveOperationException {
+    assertDetected(
+        new SplitSeedRunner(),
+        ignoreSplitStage("cluster.ordering.Ordering", "applyVotes"),
+        Invariant.ONE_SHARD_PER_OBJECT);
+  }
+
+  @Test
+  void detectsAParentThatDeletesTheStateOfItsChild() throws ReflectiveOperationException {
+    assertDetected(
+        new SplitSeedRunner(),
+        ignoreSplitStage("cluster.checkpoint.Checkpoints", "settleCheckpoints"),
+        Invariant.RECEIPT_HAS_TWO_COPIES);
+  }
+
+  @Test
+  void detectsAChildThatStartsWithoutItsState() throws ReflectiveOperationException {
+    ClassDesc builder = ClassDesc.of(Checkpoint.Builder.class.getName());
+    assertDetected(
+        new SplitSeedRunner(),
+        new Patch(
+            "io.cordon.cluster.split.ChildShards",
+            "createRecord",
+            matchCall("setParentShard"),
+            code ->
+                code.swap()
+                    .invokevirtual(builder, "clearStateRoot", MethodTypeDesc.of(builder))
+                    .swap(),
+            true),
+        Invariant.RECEIPT_MATCHES_REPLAY);
+  }
+
+  @Test
+  void detectsAShardThatExecutesTheRequestsOfAnother() throws ReflectiveOperationException {
+    assertDetected(
+        new SplitSeedRunner(),
+        patchResult("execution.ShardBatch", "hasObject", code -> code.pop().iconst_1()),
+        Invariant.ONE_SHARD_PER_OBJECT);
+  }
+
   @Test
   void detectsALearnerThatIsNeverRebuilt() throws ReflectiveOperationException {
     assertDetected(
@@ -143,12 +217,26 @@ class PlantedBugTest {
         "io.cordon." + className, method, ReturnInstruction.class::isInstance, edit, true);
   }
 
+  private static Patch ignoreSplitStage(String className, String method) {
+    ClassDesc stage = ClassDesc.of(SplitRecord.Stage.class.getName());
+    return new Patch(
+        "io.cordon." + className,
+        method,
+        matchCall("getStage"),
+        code -> code.pop().getstatic(stage, "NONE", stage),
+        false);
+  }
+
+  private static Predicate<CodeElement> matchCall(String method) {
+    return element -> element instanceof InvokeInstruction call && call.name().equalsString(method);
+  }
+
   /** Replaces {@code storage.sync(callback)} with {@code callback.run()}. */
   private static Patch skipSync(String className, String method) {
     return new Patch(
         "io.cordon." + className,
         method,
-        element -> element instanceof InvokeInstruction call && call.name().equalsString("sync"),
+        matchCall("sync"),
         code -> code.invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", MTD_void).pop(),
         false);
   }

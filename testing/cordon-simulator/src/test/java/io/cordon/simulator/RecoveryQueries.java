@@ -14,11 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The queries with which {@code cordon service recover} fences the copies of object 0. */
+/** The queries with which {@code cordon service recover} fences the copies of a shard. */
 final class RecoveryQueries {
   private RecoveryQueries() {}
 
   static Map<Integer, HostStatus> queryHosts(Simulation simulation, List<Integer> hosts) {
+    return queryHosts(simulation, hosts, /* shard= */ 0);
+  }
+
+  static Map<Integer, HostStatus> queryHosts(
+      Simulation simulation, List<Integer> hosts, int shard) {
     Map<Integer, HostStatus> statuses = new TreeMap<>();
     for (int host : hosts) {
       simulation
@@ -30,18 +35,18 @@ final class RecoveryQueries {
                   statuses.put(
                       host, Messages.parseTrusted(ManagerMessage.parser(), reply).getHostStatus()),
               () -> {})
-          .sendToHost(signQuery(simulation.cluster.getTestCluster(), host, 0).toByteString());
+          .sendToHost(signQuery(simulation.cluster.getTestCluster(), host, shard).toByteString());
     }
     simulation.runForMs(250);
     return statuses;
   }
 
-  private static ClientMessage signQuery(TestCluster keys, int host, int object) {
+  private static ClientMessage signQuery(TestCluster keys, int host, int shard) {
     BackupRequest request =
         BackupRequest.newBuilder()
             .setHost(host)
             .setDeadlineMs(Long.MAX_VALUE)
-            .setFailedShard(object)
+            .setFailedShard(shard)
             .build();
     ByteString signature =
         keys.createClientSigner(request.getClient())

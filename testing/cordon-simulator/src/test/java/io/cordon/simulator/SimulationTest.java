@@ -18,6 +18,7 @@ import picocli.CommandLine;
 class SimulationTest {
   private static final int FIXED_SEED_COUNT = 120;
   private static final int EXTENDED_SEED_COUNT = 10;
+  private static final int SHARD_SEED_COUNT = 30;
 
   @Test
   void fixedSeedsPassAndExerciseEveryFaultKind() {
@@ -43,6 +44,12 @@ class SimulationTest {
             "limits.link_bytes_per_second")) {
       assertThat(output).containsPattern(name + " +[1-9]");
     }
+  }
+
+  @Test
+  void seedsWithShardsPassAndSplitUnderFaults() {
+    assertThat(runSeeds(ShardScenarios.FIRST_SEED, SHARD_SEED_COUNT, FaultKind.BASIC_KINDS))
+        .containsPattern("shard_split +[1-9][0-9]");
   }
 
   @Test

@@ -18,6 +18,9 @@ final class BatchBudget {
   /** Covers an entry's header, and the fields of a stored result other than its payload. */
   private static final int MAX_ENTRY_OVERHEAD_BYTES = 256;
 
+  /** Bounds what a batch reserves for the proof of a directory and of two further objects. */
+  private static final int MAX_DIRECTORY_UNITS = 2 << 20;
+
   private final int maxLookupUnits;
   private final IntSupplier firstFullIndexSupplier;
   private int firstFullIndex = -1;
@@ -75,6 +78,15 @@ final class BatchBudget {
   void chargeLookup(int minPageBytes) {
     minUnits += LEVEL_UNITS + minPageBytes;
     maxUnits += maxLookupUnits;
+  }
+
+  void chargeDirectory() {
+    maxUnits += MAX_DIRECTORY_UNITS;
+  }
+
+  /** Charges the expiry horizon, the change head and the root page of an object in a directory. */
+  void chargeOpening() {
+    maxUnits += 3L * (maxLookupUnits + PAGE_BYTES);
   }
 
   void chargeFirstWrite() {

@@ -86,7 +86,10 @@ final class CopyChecker {
   }
 
   void checkReceipt(int shard, long height) {
+    // No receipt depends on the heights up to a restore.
+    receiptHeights[shard] = Math.max(receiptHeights[shard], histories.getRestoredHeight(shard));
     while (enabled && receiptHeights[shard] < height) {
+
       OrderEntry entry =
           Objects.requireNonNull(histories.findPosition(shard, ++receiptHeights[shard])).entry();
       requireItem(createItem(entry), entry.getHeight());

@@ -78,7 +78,7 @@ public final class InvariantMonitor {
     management = new ManagementChecker(log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     copies = new CopyChecker(cluster, histories);
-    outcomes = new OutcomeChecker(histories, signatures, copies);
+    outcomes = new OutcomeChecker(histories, signatures, copies, this::isCorrectDomain);
     recovery = new RecoveryChecker(cluster, log, lineage, this::isCorrectDomain);
     log.getRecords().forEach(recordListener);
     log.addListener((blocks, effects) -> effects.records().forEach(recordListener));
@@ -153,6 +153,13 @@ public final class InvariantMonitor {
   /** Counts the ordered batches that refused a request as {@code BATCH_FULL}. */
   public long countFullBatches() {
     return histories.countFullBatches();
+  }
+
+  public boolean endsWithEmptyCheckpoint(int shard) {
+    return histories.findPosition(shard, histories.getHeight(shard))
+            instanceof ShardHistories.Position head
+        && head.entry().getCheckpoint()
+        && !histories.needsBatch(head.entry());
   }
 
   public ShardLineage getLineage() {

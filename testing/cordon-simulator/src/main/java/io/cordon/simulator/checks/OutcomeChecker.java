@@ -1,26 +1,39 @@
 package io.cordon.simulator.checks;
 
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Messages;
+import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultHeader;
+import io.cordon.protocol.proto.ResultStatus;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /** Checks what clients are told against the sequential replay. */
 public final class OutcomeChecker {
   private final ShardHistories histories;
   private final SignatureChecker signatures;
   private final CopyChecker copies;
+  private final IntPredicate correctDomain;
+  private final Map<ByteString, Integer> objectsByRequestDigest = new HashMap<>();
   private final Map<Request, Long> heightsAtFirstSubmission = new HashMap<>();
   private final List<Request> refusedRequests = new ArrayList<>();
 
-  OutcomeChecker(ShardHistories histories, SignatureChecker signatures, CopyChecker copies) {
+  OutcomeChecker(
+      ShardHistories histories,
+      SignatureChecker signatures,
+      CopyChecker copies,
+      IntPredicate correctDomain) {
+    this.correctDomain = correctDomain;
     this.copies = copies;
     this.histories = histories;
     this.signatures = signatures;
@@ -32,6 +45,7 @@ public final class OutcomeChecker {
   }
 
   public void onSubmitted(Request request) {
+    objectsByRequestDigest.put(MessageDigests.hashRequest(request), request.getObject());
     heightsAtFirstSubmission.putIfAbsent(
         request, histories.getHeight(histories.getLineage().getOwner(request.getObject())));
   }
@@ -50,13 +64,7 @@ public final class OutcomeChecker {
     checkSigners(receipt);
     signatures.checkSameHeader(receipt.getHeader(), "a receipt");
     int shard = receipt.getHeader().getShard();
-    long height = receipt.getHeader().getHeight();
-    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
-        histories.getLineage().getObjectsAt(shard, height).get(request.getObject()),
-        "shard %d gave a receipt for object %d at height %d, where it does not own it",
-        shard,
-        request.getObject(),
-        height);
+    checkOwner(receipt.getHeader(), request.getObject());
     Result expected = histories.findResult(request);
     Invariant.RECEIPT_MATCHES_REPLAY.checkCondition(
         result.equals(expected),
@@ -72,6 +80,27 @@ public final class OutcomeChecker {
         request.getObject(),
         result.getHeight());
     copies.checkReceipt(shard, result.getHeight());
+  }
+
+  /** The client discards a receipt of another shard, which would hide that a host has sent one. */
+  public void checkReply(int domain, ByteString reply) {
+    if (correctDomain.test(domain)) {
+      Receipt receipt = Messages.parseTrusted(ManagerMessage.parser(), reply).getReceipt();
+      if (receipt.getResult().getStatus() == ResultStatus.RESULT_STATUS_EXECUTED
+          && objectsByRequestDigest.get(receipt.getResult().getRequestDigest())
+              instanceof Integer object) {
+        checkOwner(receipt.getHeader(), object);
+      }
+    }
+  }
+
+  private void checkOwner(ResultHeader header, int object) {
+    Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
+        histories.getLineage().getObjectsAt(header.getShard(), header.getHeight()).get(object),
+        "shard %d gave a receipt for object %d at height %d, where it does not own it",
+        header.getShard(),
+        object,
+        header.getHeight());
   }
 
   void checkRefusals() {

@@ -65,11 +65,21 @@ final class SequentialReplay {
     return changesByObject.computeIfAbsent(object, _ -> new ArrayList<>());
   }
 
+  void clearState() {
+    valuesByObject.clear();
+    changesByObject.clear();
+    resultsByRequestDigest.clear();
+  }
+
   /** Executes the requests of {@code batch} for {@code ownedObjects}. */
   void executeBatch(OrderEntry entry, Batch batch, BitSet ownedObjects) {
     height = entry.getHeight();
     reference.addBatch(entry, batch);
     BatchBudget budget = new BatchBudget(maxValueBytes, reference::findFirstFullIndex);
+    if (cluster.hasObjectDirectories()) {
+      budget.chargeDirectory();
+      ownedObjects.stream().forEach(_ -> budget.chargeOpening());
+    }
     for (int index = 0; index < batch.getRequestsCount(); index++) {
       if (!budget.tryStartRequest(index)) {
         fullBatchCount++;

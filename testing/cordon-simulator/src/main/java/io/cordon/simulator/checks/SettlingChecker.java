@@ -50,7 +50,10 @@ final class SettlingChecker implements ReferenceLog.Listener {
     for (GroupUpdate update : effects.update().getGroupsList()) {
       int shard = update.getHead().getShard();
       long height = state.getGroup(shard).getSettledHeight();
-      if (height > settledHeights[shard]) {
+      boolean isRestored =
+          state.getGroup(shard).getCheckpointsList().stream()
+              .anyMatch(item -> item.getRestored() && item.getHeight() == height);
+      if (height > settledHeights[shard] && !isRestored) {
         checkHolders(shard, height);
       }
       settledHeights[shard] = height;

@@ -55,6 +55,7 @@ final class ShardHistories implements ReferenceLog.Listener {
   private final IntFunction<ObjectState> initialStates;
   private final Map<ByteString, ClientDirectory> clientsByDigest = new HashMap<>();
   private final Set<OrderEntry> abandonedEntries = new HashSet<>();
+  private final Set<OrderEntry> restoringEntries = new HashSet<>();
   private final List<List<Position>> positions = new ArrayList<>();
   private final List<ByteString> startOrderHashes = new ArrayList<>();
   private final Map<Integer, SequentialReplay> replays = new HashMap<>();
@@ -103,16 +104,21 @@ final class ShardHistories implements ReferenceLog.Listener {
     recordClients();
     addViews(effects.records());
     blocks.forEach(this::addVotes);
+    List<ShardSplit> splits =
+        effects.records().stream()
+            .filter(ManagementRecord::hasShardSplit)
+            .map(ManagementRecord::getShardSplit)
+            .toList();
     for (GroupUpdate update : effects.update().getGroupsList()) {
       emptyBatchDigests.add(
           addBatch(Batch.newBuilder().setShard(update.getHead().getShard()).build()));
       for (OrderEntry entry : update.getEntriesList()) {
         appendEntry(entry, effects.update().getActiveTimeMs());
+        checkObjects(
+            entry, splits.stream().anyMatch(split -> split.getParent() == entry.getShard()));
       }
     }
-    effects.records().stream()
-        .filter(ManagementRecord::hasShardSplit)
-        .forEach(record -> addChild(record.getShardSplit()));
+    splits.forEach(this::addChild);
     roster = state.getRoster();
   }
 
@@ -138,6 +144,15 @@ final class ShardHistories implements ReferenceLog.Listener {
     return digest;
   }
 
+  /** Returns the last height in the history of {@code shard} that restores a state, or 0. */
+  long getRestoredHeight(int shard) {
+    return restoringEntries.stream()
+        .filter(entry -> lineage.haveSameHistory(shard, entry.getShard(), entry.getHeight()))
+        .mapToLong(OrderEntry::getHeight)
+        .max()
+        .orElse(0);
+  }
+
   long getHeight(int shard) {
     return positions.get(shard).size();
   }
@@ -160,7 +175,9 @@ final class ShardHistories implements ReferenceLog.Listener {
 
   /** Returns whether a replay of {@code entry} needs a stored batch. */
   boolean needsBatch(OrderEntry entry) {
-    return !emptyBatchDigests.contains(entry.getBatchDigest()) && !abandonedEntries.contains(entry);
+    return !emptyBatchDigests.contains(entry.getBatchDigest())
+        && !abandonedEntries.contains(entry)
+        && !restoringEntries.contains(entry);
   }
 
   @Nullable PlacedReplica findPlacedReplica(long replicaId) {
@@ -208,8 +225,11 @@ final class ShardHistories implements ReferenceLog.Listener {
   private SequentialReplay replayShard(int shard) {
     SequentialReplay replay = replays.computeIfAbsent(shard, this::createReplay);
     while (findPosition(shard, replay.getHeight() + 1) instanceof Position next) {
+      if (restoringEntries.contains(next.entry)) {
+        replay.clearState();
+      }
       Batch batch =
-          abandonedEntries.contains(next.entry)
+          abandonedEntries.contains(next.entry) || restoringEntries.contains(next.entry)
               ? Batch.getDefaultInstance()
               : batches.get(next.entry.getBatchDigest());
       if (batch == null) {
@@ -247,16 +267,20 @@ final class ShardHistories implements ReferenceLog.Listener {
         head.getHeight(),
         height,
         parentHistory.size());
-    parentHistory.stream().skip(height).forEach(position -> checkObjects(position.entry));
+    parentHistory.stream()
+        .skip(height)
+        .forEach(position -> checkObjects(position.entry, /* mayPrecedeSplit= */ true));
     positions.add(new ArrayList<>(parentHistory.subList(0, (int) height)));
     startOrderHashes.add(head.getOrderHash());
   }
 
-  private void checkObjects(OrderEntry entry) {
+  /** Until the commit of a split, the parent may order empty batches above its height. */
+  private void checkObjects(OrderEntry entry, boolean mayPrecedeSplit) {
     BitSet objects = ShardLineage.decodeObjects(entry.getShard(), entry.getObjectRangesList());
     BitSet expected = lineage.getObjectsAt(entry.getShard(), entry.getHeight());
     Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
-        objects.equals(expected),
+        objects.equals(expected)
+            || (mayPrecedeSplit && emptyBatchDigests.contains(entry.getBatchDigest())),
         "height %d of shard %d binds objects %s, expected %s",
         entry.getHeight(),
         entry.getShard(),
@@ -329,6 +353,21 @@ final class ShardHistories implements ReferenceLog.Listener {
     }
   }
 
+  private void checkVoters(OrderEntry entry) {
+    View view = getView(entry);
+    Set<Long> voters = votersByDigest.getOrDefault(entry.getBatchDigest(), Set.of());
+    long voteCount =
+        view.getMembersList().stream().filter(m -> voters.contains(m.getReplicaId())).count();
+    Invariant.ORDER_QUORUM.checkCondition(
+        voteCount >= computeQuorum(view) || emptyBatchDigests.contains(entry.getBatchDigest()),
+        "height %d of shard %d is ordered with %d votes of view %d, expected %d",
+        entry.getHeight(),
+        entry.getShard(),
+        voteCount,
+        view.getNumber(),
+        computeQuorum(view));
+  }
+
   private void checkVotingDomains(OrderEntry entry) {
     int domainCount = roster.getActiveDomains().size();
     int requiredCount = Math.min(domainCount, (domainCount - 1) / 3 + 2);
@@ -356,20 +395,15 @@ final class ShardHistories implements ReferenceLog.Listener {
         entry.getHeight(),
         shard,
         history.size());
-    checkObjects(entry);
-    View view = getView(entry);
-    Set<Long> voters = votersByDigest.getOrDefault(entry.getBatchDigest(), Set.of());
-    long voteCount =
-        view.getMembersList().stream().filter(m -> voters.contains(m.getReplicaId())).count();
-    Invariant.ORDER_QUORUM.checkCondition(
-        voteCount >= computeQuorum(view) || emptyBatchDigests.contains(entry.getBatchDigest()),
-        "height %d of shard %d is ordered with %d votes of view %d, expected %d",
-        entry.getHeight(),
-        shard,
-        voteCount,
-        view.getNumber(),
-        computeQuorum(view));
-    checkVotingDomains(entry);
+
+    if (state.getGroup(shard).getCheckpointsList().stream()
+        .anyMatch(item -> item.getRestored() && item.getHeight() == entry.getHeight())) {
+      // Tests restore only the empty state.
+      restoringEntries.add(entry);
+    } else {
+      checkVoters(entry);
+      checkVotingDomains(entry);
+    }
     if (findPosition(shard, entry.getAbandonedHeight()) instanceof Position lost) {
       abandonedEntries.add(lost.entry);
       if (entry.getAbandonsRange()) {
