@@ -25,13 +25,12 @@ public record ClientKey(int clientId, Signer signer) {
   }
 
   public ChangeQuery signChangeQuery(int host, long deadlineMs, ChangePath path) {
+    return signChangeQuery(host, deadlineMs, ChangeRequest.newBuilder().setPath(path));
+  }
+
+  ChangeQuery signChangeQuery(int host, long deadlineMs, ChangeRequest.Builder content) {
     ChangeRequest request =
-        ChangeRequest.newBuilder()
-            .setClient(clientId)
-            .setHost(host)
-            .setDeadlineMs(deadlineMs)
-            .setPath(path)
-            .build();
+        content.setClient(clientId).setHost(host).setDeadlineMs(deadlineMs).build();
     ByteString digest = Digests.computeDigest(Purpose.CHANGE_REQUEST, request);
     return ChangeQuery.newBuilder()
         .setRequest(request)

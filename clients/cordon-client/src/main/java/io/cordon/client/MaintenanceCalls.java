@@ -11,9 +11,11 @@ import io.cordon.protocol.proto.BackupRequest;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ChangeQuery;
+import io.cordon.protocol.proto.ChangeRequest;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.DrainCommand;
 import io.cordon.protocol.proto.DrainInstruction;
+import io.cordon.protocol.proto.HeadAttestation;
 import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
@@ -107,6 +109,21 @@ public final class MaintenanceCalls {
         changefeedKey.signChangeQuery(host, queries.getLogTimeMs() + QUERY_LIFETIME_MS, path);
     return callHost(host, ClientMessage.newBuilder().setChangeQuery(query), ReplyCase.CHANGE_BLOCKS)
         .getChangeBlocks();
+  }
+
+  /** Returns the host's signed claim about the object's last block. The caller verifies it. */
+  public HeadAttestation fetchHeadAttestation(int host, ClientKey changefeedKey, int object)
+      throws IOException {
+    ChangeQuery query =
+        changefeedKey.signChangeQuery(
+            host,
+            queries.getLogTimeMs() + QUERY_LIFETIME_MS,
+            ChangeRequest.newBuilder()
+                .setPath(ChangePath.newBuilder().setObject(object))
+                .setAttestsHead(true));
+    return callHost(
+            host, ClientMessage.newBuilder().setChangeQuery(query), ReplyCase.HEAD_ATTESTATION)
+        .getHeadAttestation();
   }
 
   /** Returns the standbys of the newest known membership in random order. */

@@ -10,12 +10,14 @@ import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.BackupQuery;
 import io.cordon.protocol.proto.BackupRequest;
+import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ChangeQuery;
 import io.cordon.protocol.proto.ChangeRequest;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.EvidenceQuery;
 import io.cordon.protocol.proto.EvidenceRequest;
+import io.cordon.protocol.proto.HeadAttestation;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.RefusalReason;
 import io.cordon.protocol.proto.Role;
@@ -91,7 +93,9 @@ final class DataQueries {
       replier.accept(
           ManagerMessage.newBuilder()
               .setStateOffers(
-                  replicas.listStateOffers(request.getOfferedShard(), request.getOfferedObject())));
+                  replicas
+                      .getLocalStates()
+                      .listOffers(request.getOfferedShard(), request.getOfferedObject())));
     } else if (!request.hasChunk()) {
       replier.accept(
           proofs.findStateProof(query.getKnownEpoch()) instanceof StateProof proof
@@ -114,7 +118,7 @@ final class DataQueries {
     }
   }
 
-  /** Calls {@code replier} once, possibly after this method has returned. */
+  /** Calls {@code replier} at most once, possibly after this method has returned. */
   void answerChangeQuery(ChangeQuery query, Consumer<ManagerMessage.Builder> replier) {
     ChangeRequest request = query.getRequest();
     Credentials credentials =
@@ -133,6 +137,22 @@ final class DataQueries {
       replier.accept(refusal);
       return;
     }
+    if (request.getAttestsHead()) {
+      replicas
+          .getLocalStates()
+          .readLastBlock(
+              request.getClient(),
+              request.getPath().getObject(),
+              head ->
+                  replier.accept(
+                      head.map(this::signHead)
+                          .orElseGet(
+                              () ->
+                                  createRefusal(
+                                      RefusalReason.REFUSAL_REASON_NOT_FOUND,
+                                      "the host has no state of that object"))));
+      return;
+    }
     replicas.readChanges(
         request.getClient(),
         request.getPath(),
@@ -145,6 +165,16 @@ final class DataQueries {
                             createRefusal(
                                 RefusalReason.REFUSAL_REASON_UNAVAILABLE,
                                 "the host is busy or catching up, or cannot read its change files"))));
+  }
+
+  private ManagerMessage.Builder signHead(ChangePath head) {
+    ByteString digest = Digests.computeDigest(Purpose.CHANGE_HEAD, head);
+    return ManagerMessage.newBuilder()
+        .setHeadAttestation(
+            HeadAttestation.newBuilder()
+                .setHost(context.host())
+                .setHead(head)
+                .setSignature(context.signer().signDigest(Purpose.CHANGE_HEAD, digest)));
   }
 
   /** An archive needs the state proof, which lists the clients and holds no request data. */

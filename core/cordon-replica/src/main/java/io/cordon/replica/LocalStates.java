@@ -1,11 +1,14 @@
 package io.cordon.replica;
 
 import com.google.protobuf.ByteString;
+import io.cordon.execution.ChangeHeads;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateReadException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.proto.BackupChunk;
+import io.cordon.protocol.proto.ChangeHead;
+import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.StateOffer;
 import io.cordon.protocol.proto.StateOffers;
@@ -16,12 +19,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Offers a backup the states of the host's copies, whether or not they are certified. */
-final class LocalStates {
+/**
+ * Offers a backup or an archive the states of the host's copies, whether or not they are certified.
+ */
+public final class LocalStates {
   /** More than the listed and unlisted checkpoints that one copy keeps. */
   private static final int MAX_OFFERS = 512;
 
@@ -42,7 +48,7 @@ final class LocalStates {
     this.replicas = replicas;
   }
 
-  StateOffers listOffers(int shard, int object) {
+  public StateOffers listOffers(int shard, int object) {
     List<Replica> copies =
         listCopies(shard).stream().filter(copy -> hasObject(copy, shard, object)).toList();
     List<StateOffer> offers = new ArrayList<>();
@@ -121,6 +127,39 @@ final class LocalStates {
     return context.clusterState.isInitialized() && context.clusterState.isKnownShard(shard)
         ? context.clusterState.getShardMap().getObjects(shard).contains(object)
         : shard == requestedShard;
+  }
+
+  /**
+   * Passes the object's last block in the newest local state to {@code callback}, or nothing if the
+   * host has no readable state of it.
+   */
+  public void readLastBlock(int client, int object, Consumer<Optional<ChangePath>> callback) {
+    TreeMap<Long, ObjectState> states = new TreeMap<>();
+    if (context.cluster.isKnownObject(object)) {
+      replicas
+          .getCopies(context.clusterState.getShardMap().getShardOf(object))
+          .forEach(copy -> states.putAll(collectStates(copy)));
+    }
+    if (states.isEmpty()) {
+      callback.accept(Optional.empty());
+    } else {
+      ObjectState newest = states.lastEntry().getValue();
+      context.exportQueue.addJob(-1 - client, () -> tryReadLastBlock(newest, object), callback);
+    }
+  }
+
+  private Optional<ChangePath> tryReadLastBlock(ObjectState state, int object) {
+    try {
+      ChangeHead head = ChangeHeads.readHead(state, context.cluster.getClusterId(), object);
+      return Optional.of(
+          ChangePath.newBuilder()
+              .setObject(object)
+              .setSequence(head.getSequence())
+              .setDigest(head.getDigests(0))
+              .build());
+    } catch (StateReadException _) {
+      return Optional.empty();
+    }
   }
 
   /** Keeps the pinned states readable until a later tick. */

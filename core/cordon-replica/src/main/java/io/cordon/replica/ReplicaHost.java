@@ -29,7 +29,6 @@ import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.protocol.runtime.HostContext;
@@ -335,8 +334,8 @@ public final class ReplicaHost {
     return replicas.changes.findRebuildReason(replicas.isDiskLost());
   }
 
-  public StateOffers listStateOffers(int shard, int object) {
-    return localStates.listOffers(shard, object);
+  public LocalStates getLocalStates() {
+    return localStates;
   }
 
   public RequestSummary createRequestSummary() {

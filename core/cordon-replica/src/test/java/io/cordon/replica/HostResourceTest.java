@@ -91,7 +91,8 @@ class HostResourceTest {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       harness.waitForCount(harness.sendRequest(4, harness.createRequest(0, shard, "")));
       harness.cluster.runForMs(3_000);
-      expectedOffers.add(harness.getReplicas(4).listStateOffers(shard, shard).getOffers(0));
+      expectedOffers.add(
+          harness.getReplicas(4).getLocalStates().listOffers(shard, shard).getOffers(0));
     }
     harness.log.hostsWithoutFeed.add(4);
     harness.stateMemoryBytesAtStart = 0;
@@ -99,8 +100,9 @@ class HostResourceTest {
 
     for (int shard : List.of(0, 1, 2, 0, 1)) {
       harness.waitUntil(
-          () -> !harness.getReplicas(4).listStateOffers(shard, shard).getLoading(), 15_000);
-      assertThat(harness.getReplicas(4).listStateOffers(shard, shard).getOffersList())
+          () -> !harness.getReplicas(4).getLocalStates().listOffers(shard, shard).getLoading(),
+          15_000);
+      assertThat(harness.getReplicas(4).getLocalStates().listOffers(shard, shard).getOffersList())
           .startsWith(expectedOffers.get(shard));
     }
 

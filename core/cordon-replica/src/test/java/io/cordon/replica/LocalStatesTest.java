@@ -20,7 +20,7 @@ class LocalStatesTest {
   @Test
   void aMemberSuppliesTheStateOfItsLastReceiptAlthoughThatIsNoCheckpoint() throws Exception {
     ResultHeader header = writeBeyondCheckpoint();
-    assertThat(harness.getReplicas(0).listStateOffers(0, 0).getOffersList())
+    assertThat(harness.getReplicas(0).getLocalStates().listOffers(0, 0).getOffersList())
         .extracting(StateOffer::getHeight)
         .startsWith(header.getHeight())
         .contains(harness.group.checkpoints.getLast().getHeight());
@@ -64,7 +64,8 @@ class LocalStatesTest {
     harness.getHost(0).setComputeLatency(Latency.ofMs(300, 300));
 
     harness.getHost(0).restart();
-    harness.waitUntil(() -> !harness.getReplicas(0).listStateOffers(0, 0).getLoading(), 30_000);
+    harness.waitUntil(
+        () -> !harness.getReplicas(0).getLocalStates().listOffers(0, 0).getLoading(), 30_000);
 
     assertThat(harness.getStatus(0).getExecutedHeight()).isGreaterThanOrEqualTo(height);
   }
@@ -82,22 +83,24 @@ class LocalStatesTest {
     harness.getHost(0).restart();
     harness.cluster.runForMs(10_000);
     assertThat(harness.getStatus(0).getExecutedHeight()).isLessThan(header.getHeight());
-    assertThat(harness.getReplicas(0).listStateOffers(0, 0).getLoading()).isTrue();
+    assertThat(harness.getReplicas(0).getLocalStates().listOffers(0, 0).getLoading()).isTrue();
 
     harness.getHost(0).getHandler(TestHost.class).serviceInstalled = true;
-    harness.waitUntil(() -> !harness.getReplicas(0).listStateOffers(0, 0).getLoading(), 1_000);
+    harness.waitUntil(
+        () -> !harness.getReplicas(0).getLocalStates().listOffers(0, 0).getLoading(), 1_000);
     assertStateIsSupplied(header);
   }
 
   @Test
   void aFaultedCopyReportsTheHeightThatItStores() {
     long height = writeBeyondCheckpoint().getHeight();
-    assertThat(harness.getReplicas(0).listStateOffers(0, 0).getBlockedCopyHeight()).isZero();
+    assertThat(harness.getReplicas(0).getLocalStates().listOffers(0, 0).getBlockedCopyHeight())
+        .isZero();
 
     harness.sendRequest(0, harness.createRequest(0, 0, CounterService.HANG_PAYLOAD));
     harness.cluster.runForMs(5_000);
 
-    assertThat(harness.getReplicas(0).listStateOffers(0, 0).getBlockedCopyHeight())
+    assertThat(harness.getReplicas(0).getLocalStates().listOffers(0, 0).getBlockedCopyHeight())
         .isGreaterThan(height)
         .isEqualTo(harness.getStatus(0).getReplayableHeight());
   }
@@ -119,8 +122,9 @@ class LocalStatesTest {
 
   @Test
   void aHostOffersNothingOfAShardThatItLacks() {
-    assertThat(harness.getReplicas(9).listStateOffers(0, 0).getOffersList()).isEmpty();
-    assertThat(harness.getReplicas(0).listStateOffers(-1, -1).getOffersList()).isEmpty();
+    assertThat(harness.getReplicas(9).getLocalStates().listOffers(0, 0).getOffersList()).isEmpty();
+    assertThat(harness.getReplicas(0).getLocalStates().listOffers(-1, -1).getOffersList())
+        .isEmpty();
   }
 
   @Test

@@ -53,7 +53,7 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Receives a file's messages, and returns false to skip the rest. */
-  private interface MessageHandler {
+  interface MessageHandler {
     boolean handleMessage(int index, ByteString message)
         throws IOException, InvalidMessageException;
   }
@@ -201,8 +201,7 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
         "%07d/%010d%s".formatted(number / SEGMENTS_PER_DIRECTORY, number, suffix));
   }
 
-  private static void writeMessages(OutputStream output, List<MessageLite> messages)
-      throws IOException {
+  static void writeMessages(OutputStream output, List<MessageLite> messages) throws IOException {
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
       DeflaterOutputStream compressed = new DeflaterOutputStream(output, deflater, BUFFER_BYTES);
       DataOutputStream data =
@@ -222,7 +221,7 @@ public record ArchiveFiles(ClusterIdentity cluster, Path directory) {
     }
   }
 
-  private static void readMessages(Path file, Decryption decryption, MessageHandler handler)
+  static void readMessages(Path file, Decryption decryption, MessageHandler handler)
       throws IOException {
     checkPresent(file);
     try (InputStream input = decryption.openFile(file);

@@ -6,6 +6,7 @@ import io.cordon.cluster.SnapshotReader;
 import io.cordon.execution.ChangeReplayer;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ExecutionConfig;
@@ -109,6 +110,11 @@ public final class ArchiveReplay implements RestoreSource {
     ArchiveVerifier verifier = new ArchiveVerifier(files, end, backups.decryption(), cursors);
     verifier.verifySegments(
         verifier.findFirstSegment(), block -> partitionBlock(block, scratchDirectory), progress);
+    if (untilMs.isEmpty()) {
+      for (int object : cursors.keySet()) {
+        partitionTail(object, verifier.getCursor(object), scratchDirectory);
+      }
+    }
     progress.accept(
         "Restoring every write up to %s, and %s after it."
             .formatted(
@@ -264,6 +270,33 @@ public final class ArchiveReplay implements RestoreSource {
           backups.directory(),
           "was saved at %s, after --until %s; use an older backup"
               .formatted(Instant.ofEpochMilli(backupTimeMs), Instant.ofEpochMilli(timeMs)));
+    }
+  }
+
+  /** A later receipt or backup shows whether the tail's heights have been discarded. */
+  private void partitionTail(int object, ObjectCursor cursor, Path scratchDirectory)
+      throws IOException {
+    long knownHeight = Math.max(end.getHead(object).height(), backups.readHeight(object));
+    if (!(ArchiveTail.listFiles(files, object).lastEntry() instanceof Map.Entry<Long, Path> file)
+        || file.getKey() <= knownHeight) {
+      return;
+    }
+    Roster roster = new Roster(lastSnapshot.reader().getMembership());
+    try {
+      List<ChangeBlock> blocks =
+          ArchiveTail.readFile(file.getValue(), backups.decryption())
+              .verifyBlocks(backups.cluster(), roster, object, cursor);
+      if (!blocks.isEmpty() && blocks.getLast().getHeight() != file.getKey()) {
+        throw new InvalidMessageException("it ends at height %d", blocks.getLast().getHeight());
+      }
+      for (ChangeBlock block : blocks) {
+        partitionBlock(block, scratchDirectory);
+      }
+    } catch (InvalidMessageException e) {
+      throw new InvalidFileException(
+          file.getValue(),
+          "is invalid: %s; move it out of the archive to restore without the last writes of object %d"
+              .formatted(e.getMessage(), object));
     }
   }
 

@@ -106,6 +106,11 @@ public final class ArchiveVerifier {
     return new FeedSummary(changeCount, end.getCompleteUntilMs());
   }
 
+  /** Returns the position of {@code object} after the verified segments. */
+  ObjectCursor getCursor(int object) {
+    return requireNonNull(cursors.get(object));
+  }
+
   /** A header with too early a position would make a restore skip the segments before it. */
   private void verifySegment(long number, ArchiveFiles.BlockHandler handler) throws IOException {
     Map<Integer, ObjectCursor> consumed = new TreeMap<>(cursors);

@@ -13,8 +13,11 @@ import io.cordon.client.changefeed.FeedCursor;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
+import io.cordon.protocol.proto.ChangeHead;
+import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.VerifiableRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ public final class ArchiveWriter {
   private static final long PAGE_WAIT_MS = 250;
   private static final long COMMIT_INTERVAL_MS = 3_000;
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final long MIN_STOPPED_MS = 2_000;
   private static final long STATUS_TIMEOUT_MS = 5_000;
 
   private final CordonClient client;
@@ -74,7 +79,10 @@ public final class ArchiveWriter {
           .setEncrypted(encryption.isEnabled());
       RetriedCalls calls = new RetriedCalls(options.timeoutMs(), progress);
       ProgressTimer timer = new ProgressTimer(progress);
-      try (ChangeFeed feed = ChangeFeed.open(client, key, cursor, options)) {
+      ChangeFeed feed = ChangeFeed.open(client, key, cursor, options);
+      TailWriter tails =
+          new TailWriter(client.getMaintenanceCalls(), key, files, encryption, progress);
+      try (feed) {
         provenState = calls.callUntilSuccess(() -> refreshStateProof(options.timeoutMs()));
         long lastCommitNs = System.nanoTime();
         while (!feed.isFinished()) {
@@ -85,19 +93,43 @@ public final class ArchiveWriter {
               || BackupDownloader.hasElapsed(lastCommitNs, COMMIT_INTERVAL_MS)) {
             lastCommitNs = System.nanoTime();
             commitWhileReading(lock, cursor);
+            if (tails.isRoundDue()) {
+              startTails(tails, feed.listStoppedObjects(MIN_STOPPED_MS));
+            }
           }
           timer.reportFeed(feed, options.follow(), changeCount, cursor.getWatermarkMs());
         }
         provenState = calls.callUntilSuccess(() -> refreshStateProof(options.timeoutMs()));
       } catch (FeedException e) {
         commitWhileReading(lock, cursor);
+        startTails(tails, feed.listStoppedObjects(/* minDurationMs= */ 1));
+        tails.waitForRound();
         throw e.isCursorUnusable() && files.isPresent()
             ? new IOException(
                 e.getMessage() + ". The archive ends here; continue in a new --output directory", e)
             : e;
+      } finally {
+        tails.cancelRound();
       }
       commitPending(lock, cursor);
       return new FeedSummary(changeCount, cursor.getWatermarkMs());
+    }
+  }
+
+  /** A tail continues from the last head in the manifest. */
+  private void startTails(TailWriter tails, List<Integer> stoppedObjects)
+      throws InterruptedException {
+    Map<Integer, VerifiableRecord> heads = ArchiveEnd.mapHeads(manifest.getHeadsList());
+    Map<Integer, Long> sequencesByObject = new TreeMap<>();
+    for (int object : stoppedObjects) {
+      if (heads.get(object) instanceof VerifiableRecord record) {
+        Result result = record.getReceipt().getReceipt().getResult();
+        sequencesByObject.put(
+            object, Messages.parseTrusted(ChangeHead.parser(), result.getPayload()).getSequence());
+      }
+    }
+    if (!sequencesByObject.isEmpty()) {
+      tails.startRound(requireNonNull(provenState).getRoster(), sequencesByObject);
     }
   }
 

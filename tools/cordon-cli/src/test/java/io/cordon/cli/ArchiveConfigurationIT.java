@@ -232,9 +232,6 @@ class ArchiveConfigurationIT {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Only a receipt proves the end of a change history, and a frozen object signs none",
-      messagePattern = "(?s).*restored entries of a frozen object.*")
   void anArchiveHasTheLastWriteOfAFrozenObject() throws IOException {
     runCommand(0, "backup GENESIS --output @backup");
     runCommand(0, "archive GENESIS --output @archive");

@@ -197,7 +197,7 @@ class BackupIT {
       client.startTracking();
       waitUntil(
           "the client reports the lost object",
-          () -> client.findNotReadyReason().orElse("").contains("object 0 has fewer members"));
+          () -> client.findNotReadyReason().orElse("").contains("shard 0 has fewer members"));
     }
     checkArchiveRestoresTheLaterClaim(cluster, archive);
     checkBackupContinuesPastLostObjects(cluster, hosts);

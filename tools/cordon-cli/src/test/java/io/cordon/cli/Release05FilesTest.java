@@ -61,7 +61,7 @@ class Release05FilesTest {
             restored.resolve("hosts/d00-h00/initial-state/shard-0.state"),
             genesis.getShards(0).getInitialStateRoot());
     FeedCursorRecord.Builder record = FeedCursorRecord.newBuilder();
-    JsonFiles.readMessage(VECTORS.resolve("cursor.json"), record);
+    JsonFiles.readMessage(VECTORS.resolve("cursor.json"), 1 << 20, record);
     FeedCursor cursor = FeedCursor.fromRecord(record.build());
 
     assertThat(cursor.objects()).extracting(ObjectCursor::sequence).containsExactly(2L, 1L, 1L);

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -98,6 +99,11 @@ public final class ChangeFeed implements AutoCloseable {
   /** Describes the object that has made no progress for longest, if that is 10 s or more. */
   public Optional<String> describeStall() {
     return reader.describeStall();
+  }
+
+  /** See {@link FeedReader#listStoppedObjects}. */
+  public List<Integer> listStoppedObjects(long minDurationMs) {
+    return reader.listStoppedObjects(minDurationMs);
   }
 
   /** Returns the name of a change's client. It asks the cluster about a newly enrolled one. */

@@ -117,6 +117,14 @@ public final class FeedReader {
     return readers.stream().mapToLong(ObjectReader::getRemainingCount).sum();
   }
 
+  /** Returns the objects whose heads have had no receipt for {@code minDurationMs}. */
+  public List<Integer> listStoppedObjects(long minDurationMs) {
+    return readers.stream()
+        .filter(reader -> !reader.isDownloading() && reader.getStalledMs() >= minDurationMs)
+        .map(ObjectReader::getObject)
+        .toList();
+  }
+
   public Optional<String> describeStall() {
     return readers.stream()
         .filter(reader -> reader.getStalledMs() >= STALL_WARNING_MS)

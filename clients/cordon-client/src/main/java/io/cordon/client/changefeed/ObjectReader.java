@@ -70,6 +70,10 @@ final class ObjectReader {
     return failedFetch == null ? pacer.estimateReplyBytes(getRemainingCount()) : 0;
   }
 
+  int getObject() {
+    return object;
+  }
+
   long getStalledMs() {
     return stalledMs;
   }

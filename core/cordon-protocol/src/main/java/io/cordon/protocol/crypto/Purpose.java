@@ -49,6 +49,7 @@ public enum Purpose {
   CHANGE_ORIGIN,
   CHANGE_BLOCK,
   CHANGE_WRITES,
+  CHANGE_HEAD,
   CHANGE_REQUEST;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never written and never leaves the package.
