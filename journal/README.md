@@ -101,6 +101,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Enrolling and rotating clients while the cluster serves](client-enrolment.md)
 - [Draining a host](drain.md)
 - [Backup and restore](backup-and-restore.md)
+- [Backups and the change history under shards](shard-backups.md)
 - [The SQL index](sql-index.md)
 - [Archives, encryption and large objects](archive.md)
 - [Exporting and importing records](export-and-import.md)

@@ -10,7 +10,9 @@
 
 **Fix.** `EvictionFile` stores that time in the optional file `changes/eviction`, with the capacity and the name of a remaining change file, so that an enlarged disk or the loss of the files invalidates it. It is written after the deletion, so it never claims a deletion that did not happen, and a full disk cannot prevent one. A crash between the two leaves the previous record. `ChangeStore` takes the time from each check of a chain, because the first check precedes the first maintenance. The cost is one small file, and three syncs for each maintenance that deletes.
 
-**A regression of that fix.** A model showed with real processes that a host which had deleted its only file whole kept 438 bytes of a capacity of 34 MiB after a restart, and counted as complete. A host now discards the record if it starts with over a quarter of the capacity unused. `EvictionFileTest.aHistoryWithRoomForTheDeletedBlocksInvalidatesTheRecord` failed without that, and the scripts of both finders pass. Until it restarts, such a host still does not copy those blocks again.
+**A regression of that fix.** A model showed with real processes that a host which had deleted its only file whole kept 438 bytes of a capacity of 34 MiB after a restart, and counted as complete. A host now discards the record if it starts with over a quarter of the capacity unused. `EvictionFileTest.aHistoryWithRoomForTheDeletedBlocksInvalidatesTheRecord` failed without that, and the scripts of both finders pass. Until 0.6.0, such a host did not copy those blocks again before it restarted.
+
+**A file that is deleted whole.** After a failed split, the maintenance now applies the same rule, and the copies check their chains again (`ChangeHistoryStatusTest.aFileThatAFullDiskCannotSplitIsCopiedAgainUpToTheCapacity`). Applying it after every deletion failed `ChangeStoreTest.aLargerCapacityMakesDeletedBlocksRetainedAgain`: with a run that exceeds the capacity, the host would copy and delete it for ever. If every holder has deleted the file, they report a gap.
 
 **Still open.** A host without a current record reports the gap until about 10 minutes after its next deletion, which takes up to about a sixteenth of the capacity in writes. That applies after the upgrade from 0.4.0, and to a new holder whose disk has room for all remaining blocks: on the five hosts, the drained host's replacement logged a gap, and the removal passed because the other holders were complete. `change prepare --allow-loss` overrides the wait. Inferring the time from a nearly full history was rejected without an attempt: such a prediction [has lost changes](history-near-capacity-not-copied.md), and missing file numbers also result from the retention and from splits.
 

@@ -16,6 +16,8 @@
 
 **What remains.** No link names the blocks between that earlier one and the gap, so nobody can verify or copy them until the gap is filled. `theBlocksThatNoLinkNamesAreCopied` is the expected failure. A consumer cannot verify them either, and copying them unverified would let a hostile host fill a disk.
 
+**Why no fix exists for stored chains.** Only the lost block has the digest of its predecessor. Any sequence of blocks that continues from the earlier, named one is consistent with the head and with every remaining block, so no computation tells the true one from a forgery. That leaves testimony of f + 1 domains, as in an [archive's tail](archive-lacks-writes-of-stopped-object.md), and it fails twice. A gap means that every running host has lost a block, so nothing ensures that f + 1 domains kept its neighbours. And a correct host also stores blocks of heights that a restore or a recovery has discarded, under the same sequences, so without the links it does not know which ones are on the chain. More links in new blocks would only raise the number of consecutive blocks that must be lost. This is an argument; nothing was built.
+
 ## Removals ignored hosts that do not answer
 
 **Found by** a model, reading, and reproduced in unit tests. A removal passed although a remaining member did not answer, or the remaining holders had a gap that the removed host or a silent one could fill.
@@ -46,11 +48,11 @@
 
 **Cost.** While an object has a gap that no host can fill, the removal or key rotation of a running host needs `--allow-loss` for it too.
 
-## Open: `wait`, `drain` and readiness pass as soon as the only source of a gap answers
+## `wait`, `drain` and readiness passed as soon as the only source of a gap answers
 
-**Found by** a model, reading, and reproduced on simulated hosts, not on real ones. A second after the source returns, a holder still reports the gap, which `ChangeHistoryWait` counts as finished. It is complete within 25 s. Operators who erase the source's disk meanwhile lose those changes. `ChangeHistoryStatusTest.aGapIsAwaitedWhenItsOnlySourceHasReturned` is the expected failure.
+**Found by** a model, reading, and reproduced on simulated hosts, not on real ones. A second after the source returns, a holder still reports the gap, which `ChangeHistoryWait` counts as finished. It is complete within 25 s. Operators who erase the source's disk meanwhile lose those changes. `ChangeHistoryStatusTest.aGapIsAwaitedWhenItsOnlySourceHasReturned` was the expected failure.
 
-No fix was built. These were rejected by argument:
+These were rejected by argument:
 
 | option | result of the argument |
 |---|---|
@@ -59,4 +61,6 @@ No fix was built. These were rejected by argument:
 | Limit that to a minute after a host's return | Several gaps take longer, and a host that restarts repeatedly renews it |
 | Delay the command while a gap exists | It only shortens the window |
 
-A fix needs a status field for the hosts that have denied each gap, so that a command can name the others.
+**Fix, in 0.6.0.** `ReplicaStatus.gap_source_hosts` lists the hosts that had not denied a gap when it was skipped, and have not since. A command counts the holder as copying while such a host answers it, and names both, so `--ignore-host` skips a hostile one. A dead host or a new one delays nothing, and a denial outlasts a rolling restart. Readiness has no override, so a host awaits only the gaps that list itself.
+
+**A wrong first version** let a host wait for that without a limit. `ChangeFeedTest.hostsBecomeReadyIfNoHostHasTheBlocks` then never saw the host ready whose denials were lost; an unreadable change file would do the same. The limit is 75 s. Several gaps beside a dead host can take longer, so only `cordon wait` is exact.

@@ -35,3 +35,5 @@ to a second file, and let the caller's rename commit it, as in the manual's reci
 **That form was tried, and not kept.** With a pipe and without `--unbuffered-reader`, a prototype wrote `FILE.pending`. `theLinesOfAReaderThatFailsAfterTheCommandAreRepeated` passed. But three runs of `changefeed --cursor F | wc -l` printed 3, 3 and 3 lines, where 0.4.0 prints 3, 0 and 0, and `sigtermRepeatsNoLineForASlowReader` got 3,116 lines for 3,000. The manual's recipe failed too, which another name in it would repair. So every consumer of 0.4.0 that captures the output would silently process its changes again in each run, and fail once the hosts have deleted its start.
 
 No default avoids both. In such a consumer's successful run and in its failed one, the command sees the same inputs, and leaves the same files. The next run must repeat the lines after the second and not after the first, so the caller has to say which it was, as the recipe does.
+
+**Protocol 6 changes nothing here,** because both runs differ only outside the cluster. One more option was examined, on paper: close the output, and read the exit status of the pipe's reader before storing the cursor. A reader that is the command's parent, as in every program that captures output, exits only after the command, and a reader's status says nothing about later stages.

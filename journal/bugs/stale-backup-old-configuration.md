@@ -10,6 +10,10 @@
 
 **`change submit` waits.** No host can have a certified state as early as the standbys do, so the command now returns later. It waits until each host that answers has the certified commit, for at most 5 s, and then for the hosts' check interval of 2 s and 1 s more. Without that, `ChangePropagationIT` failed on real processes: right after the command, a host had no state to supply. `BackupWithoutValidatorTest.theHostHasStoredAnOperatorChangeAfterTheSubmittersWait` checks the same steps with a power loss. It replaces `theHostHasAnOperatorChangeOnceThatIsCertified`, which no fix could pass. With the real commands, a revocation survived a kill of the only standby right after `change submit`, a stale backup and a restore.
 
-**Still open.** The last step is a fixed time, and no confirmation. A host that needs over 1 s to receive and sync the state can still lack it: `aHostWithASlowDiskHasStoredAnOperatorChangeAfterTheSubmittersWait`, an expected failure. So can a host that is down or lags; the command names those that lag. Hosts show the stored state only to a backup key, which an operator need not have. Left to try: a field of `HostStatus` with the stored state's commit index, which is a change of the wire format.
+**0.6.0 confirms the last step.** It was a fixed time, so a host that needed over 1 s to receive and sync the state could
+lack it. `HostStatus.state_proof_outdated` is now set until that sync has ended, and the command polls it for up to 10 s, and
+then names the hosts that lack the change. Standbys store the state too, so one rule covers all hosts.
+`aHostWithASlowDiskHasStoredAnOperatorChangeAfterTheSubmittersWait` was an expected failure, and follows the new steps. A
+host that is down cannot store anything.
 
-**Cost.** One cluster state from each such host. `change submit` takes 3 s longer, or 1 s if all hosts are standbys, and 2 s more while a host accepts connections but does not answer.
+**Cost.** One cluster state from each such host. `change submit` takes up to 2 s longer, and 2 s more while a host accepts connections but does not answer.

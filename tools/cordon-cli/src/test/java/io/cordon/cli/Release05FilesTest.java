@@ -30,7 +30,7 @@ class Release05FilesTest {
   @ValueSource(strings = {"backup", "archive", "receipt.record", "response.json"})
   void theFileVerifies(String name) {
     assertThat(
-            runCommand("verify --genesis %s/genesis.json %s/%s", VECTORS, VECTORS, name)
+            runCommand("verify --genesis %s/genesis.json %s", VECTORS, VECTORS.resolve(name))
                 .assertExitCode(0)
                 .output())
         .startsWith("Valid");
