@@ -1,6 +1,5 @@
 package io.cordon.testkit.report;
 
-
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
