@@ -1,6 +1,7 @@
 package io.cordon.replica;
 
 import io.cordon.replica.execution.ExecutionPipeline;
+import io.cordon.replica.host.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,22 +16,18 @@ final class ReplayOrder {
 
   private final List<Replica> recoveredCopies = new ArrayList<>();
 
-  private final ReplayPacer pacer;
-
-  ReplayOrder(ReplayPacer pacer) {
-    this.pacer = pacer;
-  }
+  private final ReplayPacer pacer = new ReplayPacer();
 
   void addCopies(List<Replica> copies) {
     recoveredCopies.addAll(copies);
   }
 
   /** Returns those of the host's {@code copies} that have to wait for their turn. */
-  List<Replica> selectWaitingCopies(List<Replica> copies) {
+  List<Replica> selectWaitingCopies(ReplicaContext context, List<Replica> copies) {
     recoveredCopies.removeIf(
         copy -> copy.execution.hasReachedCatchUpHeight() || !copies.contains(copy));
     recoveredCopies.sort(Comparator.comparing(copy -> !copy.role.isMember()));
-    List<Replica> waitingCopies = new ArrayList<>(pacer.selectPausedCopies(copies));
+    List<Replica> waitingCopies = new ArrayList<>(pacer.selectPausedCopies(context, copies));
     long heightCount = 0;
     for (Replica copy : recoveredCopies) {
       if (heightCount >= MAX_CONCURRENT_HEIGHTS) {

@@ -17,19 +17,13 @@ final class ReplayPacer {
   /** Bounds a pause, so that the learner keeps reporting progress. */
   private static final long MAX_LEAD_MS = 500;
 
-  private final ReplicaContext context;
-
   /** When each replay would end at twice the speed of the order. */
   private final Map<Replica, Long> dueTimesMs = new LinkedHashMap<>();
 
   private double tickCredit;
 
-  ReplayPacer(ReplicaContext context) {
-    this.context = context;
-  }
-
   /** Returns those of the host's {@code copies} that must not execute in this tick. */
-  List<Replica> selectPausedCopies(List<Replica> copies) {
+  List<Replica> selectPausedCopies(ReplicaContext context, List<Replica> copies) {
     List<Replica> pacedCopies = copies.stream().filter(ReplayPacer::isPaced).toList();
     dueTimesMs.keySet().retainAll(pacedCopies);
     List<Replica> pausedCopies = new ArrayList<>();

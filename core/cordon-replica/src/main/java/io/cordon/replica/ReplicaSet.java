@@ -41,7 +41,7 @@ final class ReplicaSet {
   private final MissingBatchClaims missingBatchClaims;
   private final StoredResultLimit storedResults;
   private final MemoryPolicy memory;
-  private final ReplayOrder replayOrder;
+  private final ReplayOrder replayOrder = new ReplayOrder();
 
   /** Each list is immutable, and the oldest copy comes first. */
   private final TreeMap<Integer, List<Replica>> copiesByShard = new TreeMap<>();
@@ -68,7 +68,6 @@ final class ReplicaSet {
     changes = ChangeSources.createHistory(context, this);
     missingBatchClaims = new MissingBatchClaims(context, this::getCopies);
     memory = new MemoryPolicy(context);
-    replayOrder = new ReplayOrder(new ReplayPacer(context));
     storedResults = new StoredResultLimit(context, this);
   }
 
@@ -152,8 +151,7 @@ final class ReplicaSet {
   }
 
   void handleTick() {
-    context.transferPacer.handleTick();
-    context.answerClock.handleTick();
+    context.handleTick();
     if (placementSeen) {
       reconcileShards();
     }
@@ -180,7 +178,7 @@ final class ReplicaSet {
     freeDiskSpace();
     List<Replica> copies = listCopies();
     memory.handleTick(copies, stores.getDiskPressure());
-    List<Replica> waitingCopies = replayOrder.selectWaitingCopies(copies);
+    List<Replica> waitingCopies = replayOrder.selectWaitingCopies(context, copies);
     for (Replica copy : copies) {
       copy.execution.setPaused(
           changes.isFull() || memory.awaitsWrite(copy) || waitingCopies.contains(copy));

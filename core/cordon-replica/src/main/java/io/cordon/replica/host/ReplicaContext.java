@@ -152,6 +152,11 @@ public final class ReplicaContext {
     importQueue = createQueue("import", Integer.MAX_VALUE, 1, 1);
   }
 
+  public void handleTick() {
+    transferPacer.handleTick();
+    answerClock.handleTick();
+  }
+
   public long getNowMs() {
     return environment.getMonotonicTimeMs();
   }
