@@ -1,11 +1,11 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.client.core.ClientSession;
 import io.cordon.client.core.LogTimeEstimator;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
+import io.cordon.protocol.RequestIds;
 import io.cordon.protocol.ShardMap;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
@@ -22,7 +22,6 @@ import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.VerifiableRecord;
 import io.cordon.transport.DescriptorLimits;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -60,7 +59,6 @@ public final class CordonClient implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CordonClient.class);
   private static final long KEY_LOOKUP_TIMEOUT_MS = 10_000;
-  private static final int RANDOM_ID_PREFIX_BYTES = 12;
 
   private final ClusterIdentity cluster;
   private final ShardMap initialShards;
@@ -75,7 +73,7 @@ public final class CordonClient implements AutoCloseable {
   private final RevokedKeyFilter keyFilter;
   private final EpochChainCache epochChains;
   private final Semaphore pendingPermits;
-  private final byte[] requestIdPrefix = new byte[RANDOM_ID_PREFIX_BYTES];
+  private final byte[] requestIdPrefix = new byte[RequestIds.RANDOM_BYTES];
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile @Nullable EpochSaver epochSaver;
@@ -485,10 +483,6 @@ public final class CordonClient implements AutoCloseable {
   }
 
   private ByteString createId(long sequence) {
-    return UnsafeByteOperations.unsafeWrap(
-        ByteBuffer.allocate(RANDOM_ID_PREFIX_BYTES + Long.BYTES)
-            .put(requestIdPrefix)
-            .putLong(sequence)
-            .array());
+    return RequestIds.createId(System.currentTimeMillis(), requestIdPrefix, sequence);
   }
 }

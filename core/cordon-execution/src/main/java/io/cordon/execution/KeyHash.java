@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
 import io.cordon.api.AdjacentKeys;
+import io.cordon.protocol.RequestIds;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,6 +16,9 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
 
   /** What an adjacent key takes from its parent's hash. It selects one page of up to 10 GB. */
   private static final int PARENT_BITS = 24;
+
+  /** The period of a request id follows the first bit. */
+  private static final int PERIOD_SHIFT = Long.SIZE - 1 - Byte.SIZE;
 
   static KeyHash hashServiceKey(byte[] key) {
     KeyHash hash = readHash(StateHashes.computeHash(StateHashes.SERVICE_KEY_TAG, key), 0);
@@ -33,7 +37,12 @@ record KeyHash(long word0, long word1, long word2, long word3) implements Compar
     ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + requestId.size()).putInt(client);
     requestId.copyTo(key);
     KeyHash hash = readHash(StateHashes.computeHash(StateHashes.REQUEST_KEY_TAG, key.array()), 0);
-    return new KeyHash(hash.word0 | Long.MIN_VALUE, hash.word1, hash.word2, hash.word3);
+    int period = RequestIds.getPeriod(requestId);
+    long word0 =
+        period == RequestIds.NO_PERIOD
+            ? hash.word0
+            : (long) period << PERIOD_SHIFT | (hash.word0 & ((1L << PERIOD_SHIFT) - 1));
+    return new KeyHash(word0 | Long.MIN_VALUE, hash.word1, hash.word2, hash.word3);
   }
 
   boolean isServiceKey() {

@@ -13,6 +13,7 @@ import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.RequestIds;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Request;
@@ -23,6 +24,7 @@ import io.cordon.protocol.proto.SignedRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchExecutorTest {
@@ -41,6 +43,34 @@ class BatchExecutorTest {
         new ClientDirectory(
             harness.cluster.getGenesis(),
             ExecutionConfig.newBuilder().addClientOverrides(client).build());
+  }
+
+  @Test
+  void theResultsOfOnePeriodShareAPageAndStillDeduplicate() {
+    harness.authenticated = true;
+    for (int period = 0; period < 40; period++) {
+      harness.executeBatch(createPeriodRequests(64L * period));
+    }
+    List<SignedRequest> requests = createPeriodRequests(64L * 40);
+    ProofRecorder recorder = new ProofRecorder(harness.state);
+    harness.executeOn(recorder.getRecordedState(), requests);
+    assertThat(harness.state.getByteCount()).isGreaterThan(15 * TrieNode.PAGE_BYTES);
+    assertThat(recorder.encodeProof().size()).isLessThan(2 * TrieNode.PAGE_BYTES);
+
+    List<Result> results = harness.executeBatch(requests).results();
+    assertThat(harness.executeBatch(requests).results()).isEqualTo(results);
+  }
+
+  private List<SignedRequest> createPeriodRequests(long timeMs) {
+    return IntStream.range(0, 10)
+        .mapToObj(
+            sequence -> RequestIds.createId(timeMs, new byte[RequestIds.RANDOM_BYTES], sequence))
+        .map(
+            id ->
+                SignedRequest.newBuilder()
+                    .setRequest(harness.createRequest("").setRequestId(id))
+                    .build())
+        .toList();
   }
 
   @Test

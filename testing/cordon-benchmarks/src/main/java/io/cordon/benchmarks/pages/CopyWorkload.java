@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.cordon.api.ObjectRouter;
 import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.protocol.RequestIds;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
@@ -31,6 +32,11 @@ final class CopyWorkload {
   private static final int STANDING_ORDER_COUNT = 10;
   private static final long VALIDITY_MS = 3_000_000_000_000L;
   private static final long[] REFILL_INTERVALS_MS = {0, 0, 2_000, 2_000_000_000};
+
+  private static final int MAX_CLIENT_SKEW_MS = 100;
+
+  /** False gives the ids of release 0.5.0, and of requests with an idempotency key. */
+  private static final boolean NAMES_PERIODS = !Boolean.getBoolean("random.ids");
 
   private record Claim(int prescription, int client, String claimId) {}
 
@@ -82,7 +88,7 @@ final class CopyWorkload {
     for (int index = 0; index < requestCount; index++) {
       Request.Builder request =
           drawRequest()
-              .setRequestId(drawBytes(16))
+              .setRequestId(drawRequestId(logTimeMs))
               .setSessionId(drawBytes(32))
               .setDeadlineMs(logTimeMs + REQUEST_TIMEOUT_MS);
       batches
@@ -170,6 +176,13 @@ final class CopyWorkload {
 
   private static int getRegistrant(int prescription) {
     return prescription % CLIENT_COUNT;
+  }
+
+  /** The clients' clocks and delays differ by up to two rounds. */
+  private ByteString drawRequestId(long logTimeMs) {
+    long timeMs = logTimeMs - random.nextInt(MAX_CLIENT_SKEW_MS);
+    ByteString id = drawBytes(RequestIds.RANDOM_BYTES + Long.BYTES);
+    return NAMES_PERIODS ? RequestIds.createId(timeMs, id.toByteArray(), /* sequence= */ 0) : id;
   }
 
   private ByteString drawBytes(int byteCount) {
