@@ -1,6 +1,7 @@
 package io.cordon.execution;
 
 import com.google.protobuf.ByteString;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,18 @@ final class TrieReader {
   Lookup findEntry(TrieNode root, KeyHash key) {
     TrieNode node = root;
     int depth = 0;
+    long siblingSum = 0;
     for (; node instanceof Branch branch; depth++) {
-      node = openChild(branch, key.isBitSet(depth), key, depth);
+      boolean isRight = key.isBitSet(depth);
+      node = openChild(branch, isRight, key, depth);
+      // An update hashes the sibling's summary. Its cache miss overlaps with the child's here.
+      siblingSum +=
+          branch.getChild(!isRight) instanceof TrieNode sibling
+              ? sibling.entryCount + sibling.hashCode()
+              : 0;
+    }
+    if (siblingSum == Long.MIN_VALUE) {
+      VarHandle.acquireFence();
     }
     byte[] bytes = openPage((Page) node, key, depth);
     return new Lookup(

@@ -79,7 +79,11 @@ final class BinaryReader {
       throw new IllegalArgumentException("truncated string at offset " + position);
     }
     try {
-      String value = UTF_8.newDecoder().decode(ByteBuffer.wrap(input, position, length)).toString();
+      // The lenient decoder is faster, and replaces each malformed sequence with U+FFFD.
+      String value = new String(input, position, length, UTF_8);
+      if (value.indexOf(0xFFFD) >= 0) {
+        value = UTF_8.newDecoder().decode(ByteBuffer.wrap(input, position, length)).toString();
+      }
       position += length;
       return value;
     } catch (CharacterCodingException e) {

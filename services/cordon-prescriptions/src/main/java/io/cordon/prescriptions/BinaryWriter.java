@@ -2,7 +2,7 @@ package io.cordon.prescriptions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 
 /** Writes unsigned LEB128 integers and length-prefixed UTF-8 strings. */
 final class BinaryWriter {
@@ -18,7 +18,11 @@ final class BinaryWriter {
   /** The same, for a prescription whose claims have adjacent keys. */
   static final int ADJACENT_FORMAT_VERSION = 4;
 
-  private final ByteArrayOutputStream output = new ByteArrayOutputStream(64);
+  private static final int MAX_INTEGER_BYTES = 10;
+
+  // A ByteArrayOutputStream would take its lock for every byte.
+  private byte[] output = new byte[96];
+  private int byteCount;
 
   static BinaryWriter createVersioned() {
     return new BinaryWriter().writeLong(FORMAT_VERSION);
@@ -29,12 +33,13 @@ final class BinaryWriter {
   }
 
   BinaryWriter writeLong(long value) {
+    reserveBytes(MAX_INTEGER_BYTES);
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      output.write((int) (remaining & 0x7F) | 0x80);
+      output[byteCount++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    output.write((int) remaining);
+    output[byteCount++] = (byte) remaining;
     return this;
   }
 
@@ -50,11 +55,19 @@ final class BinaryWriter {
   BinaryWriter writeString(String value) {
     byte[] bytes = value.getBytes(UTF_8);
     writeLong(bytes.length);
-    output.writeBytes(bytes);
+    reserveBytes(bytes.length);
+    System.arraycopy(bytes, 0, output, byteCount, bytes.length);
+    byteCount += bytes.length;
     return this;
   }
 
   byte[] toByteArray() {
-    return output.toByteArray();
+    return Arrays.copyOf(output, byteCount);
+  }
+
+  private void reserveBytes(int addedBytes) {
+    if (byteCount + addedBytes > output.length) {
+      output = Arrays.copyOf(output, 2 * (byteCount + addedBytes));
+    }
   }
 }
