@@ -114,7 +114,7 @@ public final class FilePageStore implements PageStore, Closeable {
   private void appendVersion(Subtree root) throws IOException {
     StoredRoot base = findBase(NodePosition.ROOT);
     deletedRoots.remove(root.getHash());
-    RecordAddress address = trees.writeSubtree(root, base, staged);
+    RecordAddress address = trees.writeVersion(root, base, staged);
     List<StoredRoot> versions = new ArrayList<>(listVersions());
     versions.removeIf(version -> version.hash().equals(root.getHash()));
     versions.add(new StoredRoot(NodePosition.ROOT, root.getHash(), address));
@@ -267,7 +267,8 @@ public final class FilePageStore implements PageStore, Closeable {
   }
 
   private void commitVersions(List<StoredRoot> versions) throws IOException {
-    List<StoredRoot> removed = new ArrayList<>(log.getCommittedManifest().versions());
+    // A release is cheapest for the oldest version.
+    List<StoredRoot> removed = new ArrayList<>(log.getCommittedManifest().versions().reversed());
     removed.removeAll(versions);
     List<ByteString> removedRoots = removed.stream().map(StoredRoot::hash).toList();
     removed.addAll(staged.values());

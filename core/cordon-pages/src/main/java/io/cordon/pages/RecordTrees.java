@@ -5,7 +5,9 @@ import io.cordon.execution.NodeRecord;
 import io.cordon.execution.Subtree;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,12 @@ final class RecordTrees {
 
   /** The last group that was read at each depth. The records of one key are read in succession. */
   private final @Nullable PathGroup[] lastPath = new PathGroup[PATH_LENGTH];
+
+  /** By the older root. An address names one immutable tree, so an entry is never wrong. */
+  private final Map<RecordAddress, ReplacedRecords> replacedByRoot = new HashMap<>();
+
+  /** What the running write has replaced. Only {@link #writeVersion} uses it. */
+  private ReplacedRecords replaced = new ReplacedRecords();
 
   private final SegmentLog log;
   private final GroupCache cache;
@@ -73,6 +81,26 @@ final class RecordTrees {
         : readGroupFromDisk(address);
   }
 
+  /** As {@link #writeSubtree}, and remembers what a release of {@code base} will free. */
+  RecordAddress writeVersion(
+      Subtree root, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
+      throws IOException {
+    ReplacedRecords records = new ReplacedRecords();
+    replaced = records;
+    try {
+      records.newerRoot = writeSubtree(root, base, staged);
+    } finally {
+      replaced = new ReplacedRecords();
+    }
+    if (base != null
+        && staged.isEmpty()
+        && base.address().isGroup()
+        && !root.getHash().equals(base.hash())) {
+      replacedByRoot.put(base.address(), records);
+    }
+    return records.newerRoot;
+  }
+
   /**
    * Appends the records of {@code subtree} that differ from those of {@code base}, which has the
    * same position. A {@code staged} subtree replaces that part of the base.
@@ -81,6 +109,7 @@ final class RecordTrees {
       Subtree subtree, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
       throws IOException {
     if (subtree.isEmpty()) {
+      replaced.addSubtree(base == null ? RecordAddress.NONE : base.address());
       return RecordAddress.NONE;
     }
     if (staged.get(subtree.getPosition()) instanceof StoredRoot replacement) {
@@ -100,12 +129,23 @@ final class RecordTrees {
       throws IOException {
     Subtree.Content content = subtree.readContent();
     NodeRecord nodeRecord = content.getRecord();
+    if (base != null && (nodeRecord.getChildCount() == 0 || !base.address().isGroup())) {
+      replaced.addSubtree(base.address());
+    }
     if (nodeRecord.getChildCount() == 0) {
       return log.appendRecord(
           SegmentLog.Generation.NEW, nodeRecord.getBytes(), /* isGroup= */ false);
     }
     StoredGroup baseGroup =
         base != null && base.address().isGroup() ? peekGroup(base.address()) : null;
+    if (base != null && baseGroup != null) {
+      replaced.addRecord(base.address());
+      for (int index = 0; index < baseGroup.nodeRecord.getChildCount(); index++) {
+        if (nodeRecord.findMatchingChild(baseGroup.nodeRecord, index) < 0) {
+          replaced.addSubtree(baseGroup.getChildAddress(index));
+        }
+      }
+    }
     StoredGroup group = StoredGroup.createDraft(nodeRecord);
     for (int index = 0; index < nodeRecord.getChildCount(); index++) {
       int baseIndex =
@@ -134,7 +174,8 @@ final class RecordTrees {
 
   /**
    * Releases the records of the {@code removed} trees that no {@code retained} tree reaches. What
-   * an unreadable group hides stays counted as live until its segment is compacted.
+   * an unreadable group hides stays counted as live until its segment is compacted. The last
+   * of {@code removed} goes first, and none may lie below a later one.
    */
   void releaseTrees(List<StoredRoot> removed, List<StoredRoot> retained) throws IOException {
     log.flushRecords();
@@ -142,6 +183,12 @@ final class RecordTrees {
     remaining.addAll(removed);
     while (remaining.size() > retained.size()) {
       StoredRoot root = remaining.removeLast();
+      if (replacedByRoot.remove(root.address()) instanceof ReplacedRecords records
+          && areAllDerived(remaining, records.newerRoot)) {
+        records.bytesBySegment.forEach(log::releaseBytes);
+        records.subtrees.forEach(address -> releaseSubtree(address, List.of()));
+        continue;
+      }
       try {
         List<RecordAddress> others = new ArrayList<>();
         for (StoredRoot other : remaining) {
@@ -154,6 +201,17 @@ final class RecordTrees {
         // Counting too much as live is safe.
       }
     }
+    replacedByRoot.keySet().retainAll(retained.stream().map(StoredRoot::address).toList());
+  }
+
+  /** Returns whether {@code roots} are {@code first}, and versions that derive only from it. */
+  private boolean areAllDerived(List<StoredRoot> roots, RecordAddress first) {
+    List<RecordAddress> chain = new ArrayList<>(List.of(first));
+    while (replacedByRoot.get(chain.getLast()) instanceof ReplacedRecords next) {
+      chain.add(next.newerRoot);
+    }
+    List<RecordAddress> addresses = roots.stream().map(StoredRoot::address).toList();
+    return addresses.contains(first) && chain.containsAll(addresses);
   }
 
   private void releaseSubtree(RecordAddress address, List<RecordAddress> others) {

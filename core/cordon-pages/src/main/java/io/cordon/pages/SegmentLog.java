@@ -196,9 +196,14 @@ final class SegmentLog {
 
   /** The caller has established that nothing reaches the record any more. */
   void releaseRecord(RecordAddress address) {
-    Segment segment = Objects.requireNonNull(segmentsById.get(address.segmentId()));
-    segment.liveBytes -= address.length();
-    checkInvariant(segment.liveBytes >= 0, "%s was released twice", address);
+    releaseBytes(address.segmentId(), address.length());
+  }
+
+  /** As {@link #releaseRecord}, for records of {@code byteCount} in total. */
+  void releaseBytes(int segmentId, int byteCount) {
+    Segment segment = Objects.requireNonNull(segmentsById.get(segmentId));
+    segment.liveBytes -= byteCount;
+    checkInvariant(segment.liveBytes >= 0, "a record of segment %d was released twice", segmentId);
   }
 
   /** The caller has established that nothing reaches any record of the segment. */
