@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Unloads the nodes beyond its capacity in CLOCK order. The {@link NodeCache} guards it. */
 final class ClockQueue {
   /** A node object and a reference to it. */
-  private static final int NODE_BYTES = 84;
+  private static final int NODE_BYTES = 92;
 
   private static final int ARRAY_HEADER_BYTES = 16;
 

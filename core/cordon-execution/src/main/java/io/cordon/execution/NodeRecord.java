@@ -5,6 +5,7 @@ import io.cordon.protocol.crypto.Digests;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * The unit that a {@link PageStore} reads and writes: a page, or a <em>group</em>, which is a
@@ -30,13 +31,24 @@ public final class NodeRecord {
   private static final int DIRECTORY_FLAG = 0x40;
 
   private final byte[] bytes;
+  private final long locator;
+  private final IntToLongFunction childLocators;
 
   /**
    * Takes ownership of {@code bytes}, which {@link #getBytes} returned. A store may have added its
    * own bytes after those of a group.
    */
   public NodeRecord(byte[] bytes) {
+    this(bytes, /* locator= */ 0, _ -> 0);
+  }
+
+  /**
+   * Adds the {@link PageStore#readRecordAt locators} of the record, and of its children by index.
+   */
+  public NodeRecord(byte[] bytes, long locator, IntToLongFunction childLocators) {
     this.bytes = bytes;
+    this.locator = locator;
+    this.childLocators = childLocators;
   }
 
   static NodeRecord encodePage(byte[] entries) {
@@ -137,6 +149,12 @@ public final class NodeRecord {
 
   /** Returns a new loaded node, whose hash the caller compares. Damage can cause any exception. */
   TrieNode decodeNode() {
+    TrieNode node = decodeContent();
+    node.setLocator(locator);
+    return node;
+  }
+
+  private TrieNode decodeContent() {
     if ((bytes[0] & DIRECTORY_FLAG) != 0) {
       int directorySlot = BigEndian.readChar(bytes, getTotalsOffset(getChildCount()));
       return decodeDirectorySlot(TOP_SLOT, directorySlot).node();
@@ -149,7 +167,9 @@ public final class NodeRecord {
   private TrieNode decodeSlot(int slot) {
     int index = findSlot(slot);
     if (index >= 0) {
-      return TrieNode.readSummary(bytes, getSummaryOffset(index));
+      TrieNode child = TrieNode.readSummary(bytes, getSummaryOffset(index));
+      child.setLocator(childLocators.applyAsLong(index));
+      return child;
     }
     checkBranchSlot(slot);
     return new Branch(decodeSlot(2 * slot), decodeSlot(2 * slot + 1));

@@ -3,6 +3,7 @@ package io.cordon.execution;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Durable versions of one copy's trie, each named by its root hash. It is thread-safe, and reads
@@ -18,6 +19,14 @@ public interface PageStore {
    * @throws IOException also if no version has it
    */
   NodeRecord readRecord(NodePosition position, ByteString hash) throws IOException;
+
+  /**
+   * Reads without a search, from a <em>locator</em>: a number other than 0 that a store has given a
+   * record. The record can have moved, so the result can be any other one, or null.
+   */
+  default @Nullable NodeRecord readRecordAt(long locator) throws IOException {
+    return null;
+  }
 
   /** Like {@link #readRecord}, but reads the disk even if the store has the record in memory. */
   default NodeRecord readUncachedRecord(NodePosition position, ByteString hash) throws IOException {

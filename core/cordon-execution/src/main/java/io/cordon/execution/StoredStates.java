@@ -73,6 +73,26 @@ public final class StoredStates {
    */
   TrieNode loadNode(TrieNode node, NodePosition position, int depth) {
     TrieNode loadedCopy = readNode(position, node.getHash());
+    node.setLocator(loadedCopy.locator);
+    cache.loadNode(node, loadedCopy, depth, hot);
+    return loadedCopy;
+  }
+
+  /** As {@link #loadNode}, but returns null unless the node's locator leads to its hash. */
+  @Nullable TrieNode loadFromLocator(TrieNode node, int depth) {
+    TrieNode loadedCopy;
+    try {
+      loadedCopy =
+          node.locator != 0 && store.readRecordAt(node.locator) instanceof NodeRecord nodeRecord
+              ? nodeRecord.decodeNode()
+              : null;
+    } catch (IOException | RuntimeException _) {
+      // Only the search by position can tell a moved record from a damaged one.
+      return null;
+    }
+    if (loadedCopy == null || !loadedCopy.equals(node)) {
+      return null;
+    }
     cache.loadNode(node, loadedCopy, depth, hot);
     return loadedCopy;
   }

@@ -106,6 +106,11 @@ public final class Subtree {
     return node.entryCount == 0;
   }
 
+  /** Tells the node the {@link PageStore#readRecordAt locator} of its new record. */
+  public void setLocator(long locator) {
+    node.setLocator(locator);
+  }
+
   public Content readContent() {
     return new Content();
   }

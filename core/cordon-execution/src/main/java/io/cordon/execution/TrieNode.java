@@ -22,7 +22,7 @@ abstract sealed class TrieNode permits Branch, Page {
   static final int PAGE_BYTES = 2048;
 
   /** The heap that a node takes without its entries. */
-  static final long MEMORY_BYTES = 80;
+  static final long MEMORY_BYTES = 88;
 
   final long entryCount;
   final long byteCount;
@@ -33,6 +33,9 @@ abstract sealed class TrieNode permits Branch, Page {
   private final long hash1;
   private final long hash2;
   private final long hash3;
+
+  /** Where a store last had the node's record, or 0. It is a hint, so a lost update is harmless. */
+  long locator;
 
   /** What the {@link NodeCache} has charged for the content, or 0. Its lock guards writes. */
   char cachedBytes;
@@ -75,6 +78,13 @@ abstract sealed class TrieNode permits Branch, Page {
   abstract void copyContent(TrieNode loadedCopy);
 
   abstract void dropContent();
+
+  /** All states share the empty page, which has no record. */
+  final void setLocator(long newLocator) {
+    if (entryCount != 0) {
+      locator = newLocator;
+    }
+  }
 
   /** Returns whether the content is evictable or absent. */
   final boolean isStored() {

@@ -104,6 +104,9 @@ final class TrieReader {
   }
 
   private TrieNode loadNode(TrieNode node, KeyHash path, int depth) {
+    if (requireStore().loadFromLocator(node, depth) instanceof TrieNode loadedCopy) {
+      return loadedCopy;
+    }
     return requireStore()
         .loadNode(node, toStorePosition(NodePosition.createOnPath(path, depth)), depth);
   }

@@ -89,6 +89,13 @@ public final class FilePageStore implements PageStore, Closeable {
   }
 
   @Override
+  public @Nullable NodeRecord readRecordAt(long locator) throws IOException {
+    return log.resolveLocator(locator) instanceof RecordAddress address
+        ? trees.readRecord(address, /* bypassesCache= */ false)
+        : null;
+  }
+
+  @Override
   public NodeRecord readUncachedRecord(NodePosition position, ByteString hash) throws IOException {
     return readWithRetry(position, hash, /* bypassesCache= */ true);
   }
@@ -323,7 +330,7 @@ public final class FilePageStore implements PageStore, Closeable {
       Manifest manifest = log.getCommittedManifest();
       try {
         StoredRoot found = findRecord(manifest, position, hash);
-        return trees.readRecord(found, bypassesCache);
+        return trees.readRecord(found.address(), bypassesCache);
       } catch (IOException e) {
         if (manifest == log.getCommittedManifest()) {
           throw e;

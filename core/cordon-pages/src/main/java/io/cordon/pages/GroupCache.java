@@ -26,7 +26,9 @@ public final class GroupCache {
   /** The mean group has about 200 bytes, so the index is at most two thirds full. */
   private static final int RING_BYTES_PER_SLOT = 128;
 
-  /** A slot is the store number and segment id, the offset, and the position in the ring. */
+  /**
+   * A slot is the store number and segment id, the offset and length, and the position in the ring.
+   */
   private static final int SLOT_LONGS = 3;
 
   private static final int BUCKET_SLOTS = 8;
@@ -98,11 +100,11 @@ public final class GroupCache {
     }
     int slot = findSlot(storeNumber, address);
     long ids = combineIds(storeNumber, address);
-    int offset = address.offset();
+    long extent = combineExtent(address);
     // No call separates the three writes, because a service can overflow the stack in any call.
     index[slot + 2] = appendBytes(group.nodeRecord.getBytes());
     index[slot] = ids;
-    index[slot + 1] = offset;
+    index[slot + 1] = extent;
   }
 
   private long appendBytes(byte[] bytes) {
@@ -160,7 +162,13 @@ public final class GroupCache {
 
   /** An unused slot matches no key, because segment ids start at 1. */
   private boolean hasKey(int slot, int storeNumber, RecordAddress address) {
-    return index[slot] == combineIds(storeNumber, address) && index[slot + 1] == address.offset();
+    return index[slot] == combineIds(storeNumber, address)
+        && index[slot + 1] == combineExtent(address);
+  }
+
+  /** An address from a stale locator can have a group's offset and another length. */
+  private static long combineExtent(RecordAddress address) {
+    return ((long) address.offset() << Integer.SIZE) | address.length();
   }
 
   private static long combineIds(int storeNumber, RecordAddress address) {

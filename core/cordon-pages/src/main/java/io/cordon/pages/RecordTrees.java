@@ -63,15 +63,15 @@ final class RecordTrees {
     return null;
   }
 
-  NodeRecord readRecord(StoredRoot root, boolean bypassesCache) throws IOException {
-    RecordAddress address = root.address();
+  NodeRecord readRecord(RecordAddress address, boolean bypassesCache) throws IOException {
     if (!address.isGroup()) {
-      return new NodeRecord(log.readRecord(address));
+      return new NodeRecord(log.readRecord(address), address.toLocator(), _ -> 0);
     }
-    return (bypassesCache
-            ? readGroupFromDisk(address)
-            : readGroup(address, root.position().getDepth()))
-        .nodeRecord;
+    StoredGroup group = bypassesCache ? readGroupFromDisk(address) : readGroup(address);
+    return new NodeRecord(
+        group.nodeRecord.getBytes(),
+        address.toLocator(),
+        index -> group.getChildAddress(index).toLocator());
   }
 
   /** Reads a group without adding it to the cache. */
@@ -133,8 +133,7 @@ final class RecordTrees {
       replaced.addSubtree(base.address());
     }
     if (nodeRecord.getChildCount() == 0) {
-      return log.appendRecord(
-          SegmentLog.Generation.NEW, nodeRecord.getBytes(), /* isGroup= */ false);
+      return appendRecord(subtree, nodeRecord.getBytes(), /* isGroup= */ false);
     }
     StoredGroup baseGroup =
         base != null && base.address().isGroup() ? peekGroup(base.address()) : null;
@@ -166,9 +165,15 @@ final class RecordTrees {
         group.setChildAddress(index, writeSubtree(child, baseChild, staged));
       }
     }
-    RecordAddress address =
-        log.appendRecord(SegmentLog.Generation.NEW, group.encodeGroup(), /* isGroup= */ true);
+    RecordAddress address = appendRecord(subtree, group.encodeGroup(), /* isGroup= */ true);
     cache.addGroup(storeNumber, address, group);
+    return address;
+  }
+
+  private RecordAddress appendRecord(Subtree subtree, byte[] bytes, boolean isGroup)
+      throws IOException {
+    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, isGroup);
+    subtree.setLocator(address.toLocator());
     return address;
   }
 
@@ -276,12 +281,17 @@ final class RecordTrees {
     if (lastPath[pathIndex] instanceof PathGroup last && last.address.equals(address)) {
       return last.group;
     }
+    StoredGroup group = readGroup(address);
+    lastPath[pathIndex] = new PathGroup(address, group);
+    return group;
+  }
+
+  private StoredGroup readGroup(RecordAddress address) throws IOException {
     StoredGroup group = cache.findGroup(storeNumber, address);
     if (group == null) {
       group = readGroupFromDisk(address);
       cache.addGroup(storeNumber, address, group);
     }
-    lastPath[pathIndex] = new PathGroup(address, group);
     return group;
   }
 

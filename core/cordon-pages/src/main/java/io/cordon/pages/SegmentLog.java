@@ -163,6 +163,12 @@ final class SegmentLog {
     }
   }
 
+  /** Returns null if the segment of {@code locator} is deleted. */
+  @Nullable RecordAddress resolveLocator(long locator) {
+    RecordAddress address = RecordAddress.decodeLocator(locator, lastSegmentId);
+    return segmentsById.containsKey(address.segmentId()) ? address : null;
+  }
+
   boolean hasEverHadSegments() {
     return lastSegmentId > 0;
   }

@@ -177,6 +177,37 @@ class FilePageStoreTest {
   }
 
   @Test
+  void aStateStaysReadableWhenCompactionOrAnotherStoreInvalidatesItsLocators() throws IOException {
+    FilePageStore store = openStore(new MemoryFiles());
+    StoredStates states = new StoredStates(store, new NodeCache(30_000));
+    ObjectState expected = buildState(3_000);
+    ObjectState state = states.writeState(expected);
+    for (int seed = 0; seed < 20; seed++) {
+      expected = applyRandomWrites(expected, new Random(seed), 3_000, 100);
+      state = states.writeState(applyRandomWrites(state, new Random(seed), 3_000, 100));
+      TestStates.retainLastVersions(store, 2);
+      if (seed % 2 == 0) {
+        store.runCompactionStep(Long.MAX_VALUE);
+      } else {
+        new StoredStates(openStore(new MemoryFiles()), new NodeCache(0)).writeState(state);
+      }
+      assertThat(state.getRoot()).isEqualTo(expected.getRoot());
+    }
+    assertThat(states.getFailedReadCount()).isZero();
+  }
+
+  @Test
+  void aLocatorNamesTheSameAddressAfterItsSegmentBitsWrap() {
+    for (int segmentId : new int[] {1, (1 << 19) - 1, 1 << 19, 5_000_000}) {
+      for (boolean isGroup : new boolean[] {false, true}) {
+        RecordAddress address = new RecordAddress(segmentId, 270_000_000, 16_600, isGroup);
+        assertThat(RecordAddress.decodeLocator(address.toLocator(), segmentId + 1_000))
+            .isEqualTo(address);
+      }
+    }
+  }
+
+  @Test
   void aDamagedOrMissingManifestIsReportedAndNoSegmentIsDeleted() throws IOException {
     MemoryFiles files = new MemoryFiles();
     ObjectState state =
