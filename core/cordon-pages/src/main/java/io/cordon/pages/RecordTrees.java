@@ -179,8 +179,8 @@ final class RecordTrees {
 
   /**
    * Releases the records of the {@code removed} trees that no {@code retained} tree reaches. What
-   * an unreadable group hides stays counted as live until its segment is compacted. The last
-   * of {@code removed} goes first, and none may lie below a later one.
+   * an unreadable group hides stays counted as live until its segment is compacted. The last of
+   * {@code removed} goes first, and none may lie below a later one.
    */
   void releaseTrees(List<StoredRoot> removed, List<StoredRoot> retained) throws IOException {
     log.flushRecords();
