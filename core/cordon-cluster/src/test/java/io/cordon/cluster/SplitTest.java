@@ -119,6 +119,34 @@ class SplitTest {
     assertThat(listObjectSets()).hasSize(3);
   }
 
+  /** With one of the delays, the split shares its commit with the renumbering of the views. */
+  @Test
+  void aChildNeverStartsWithAViewFromBeforeARestart() {
+    for (int delayCommits = 0; delayCommits < 6; delayCommits++) {
+      driver = createDriver(/* objectCount= */ 8);
+      driver.stallingDomains.addAll(driver.getMemberDomains(0));
+      applyChange(splitObject(2));
+      driver.applyCommit();
+      List.of(1, 2, 3).forEach(domain -> driver.bootIds.put(domain, driver.logTimeMs));
+      for (int index = 0; index < delayCommits; index++) {
+        driver.applyCommit();
+      }
+      driver.stallingDomains.clear();
+      driver.runUntil(() -> driver.clusterState.getShardCount() == 3, 30_000);
+      assertThat(getGroup(2).getView().getNumber())
+          .isGreaterThanOrEqualTo(driver.clusterState.getGlobalState().getRestartView());
+    }
+  }
+
+  @Test
+  void aSizeAboveTheNumberOfDomainsIsRefusedAlthoughTheShardHasIt() {
+    applyChange(setReplicas(0, 7), setReplicas(1, 7), setReplicas(2, 7), setReplicas(3, 7));
+    driver.runFor(2_000);
+    driver.addCorroborations(List.of(1, 2, 3), /* accusedHost= */ 0);
+    driver.runFor(2_000);
+    assertThat(applyChange(setReplicas(1, 5), setReplicas(2, 7))).contains("object 2");
+  }
+
   @Test
   void groupSizesForSomeObjectsSplitThemOff() {
     assertThat(applyChange(setReplicas(1, 5), setReplicas(2, 6), setReplicas(5, 5))).isEmpty();

@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.SplitRequest;
 import io.cordon.protocol.proto.SplitShard;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,11 +76,16 @@ final class ShardPlan {
     validateLimits();
   }
 
-  /** Returns the sizes that the objects of a shard will have, and with each its first object. */
+  /**
+   * Returns the sizes that the objects of a shard will have, and with each its first object,
+   * preferably one that the change names.
+   */
   Map<Integer, Integer> listPlannedCounts(ShardStatus status) {
     Map<Integer, Integer> firstObjectsByCount = new TreeMap<>();
     Views.getObjects(status.view())
         .streamObjects()
+        .boxed()
+        .sorted(Comparator.comparing(object -> !setsReplicaCountOf(object)))
         .forEach(
             object ->
                 firstObjectsByCount.putIfAbsent(

@@ -81,7 +81,7 @@ final class ChildShards {
   private GroupRecord createRecord(GroupState parent, ObjectSet movedObjects) {
     int shard = state.groups.size();
     Checkpoint origin = parent.checkpoints.getSettled();
-    long viewNumber = parent.getViewNumber() + 1;
+    long viewNumber = Math.max(parent.getViewNumber() + 1, state.progress.getRestartView());
     ByteString orderHash =
         Digests.computeDigest(
             Purpose.ORDER_ENTRY,
