@@ -6,6 +6,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.simulator.faults.FaultKind;
 import io.cordon.simulator.faults.RandomChoices;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -151,16 +152,23 @@ public record Attack(
   }
 
   Scenario createScenario() {
+    return createScenario(/* objectsPerShard= */ 1);
+  }
+
+  /** With more than one object for each, the groups are shards that the genesis lists. */
+  Scenario createScenario(int objectsPerShard) {
     RandomGenerator random = new SplittableRandom(seed).split();
     List<Integer> domains = IntStream.range(0, domainCount).boxed().toList();
     List<Integer> hostile =
         RandomChoices.drawSubset(random, domains, Quorums.getMaxFaulty(domainCount));
     List<Integer> correct = domains.stream().filter(domain -> !hostile.contains(domain)).toList();
-    int objectCount = hostileMemberCounts.size();
+    int shardCount = hostileMemberCounts.size();
+    int objectCount = shardCount * objectsPerShard;
     TestCluster cluster =
         TestCluster.newBuilder()
             .setDomains(domainCount, hostsPerDomain)
             .setObjects(objectCount, groupSize)
+            .setShardCount(objectsPerShard == 1 ? 0 : shardCount)
             .setCapacity(2 * objectCount)
             .setPlacementSeed(seed)
             .setServiceRevision(PrescriptionService.REVISION)
@@ -172,21 +180,23 @@ public record Attack(
                     .build())
             .customizeGenesis(
                 genesis -> {
-                  for (int object = 0; object < objectCount; object++) {
-                    int hostileCount = hostileMemberCounts.get(object);
+                  for (int shard = 0; shard < shardCount; shard++) {
+                    int hostileCount = hostileMemberCounts.get(shard);
+                    List<Integer> pinned =
+                        new ArrayList<>(RandomChoices.drawSubset(random, hostile, hostileCount));
+                    pinned.addAll(
+                        RandomChoices.drawSubset(random, correct, groupSize - hostileCount));
                     genesis
-                        .getObjectsBuilder(object)
-                        .addAllPinnedDomains(
-                            RandomChoices.drawSubset(random, hostile, hostileCount))
-                        .addAllPinnedDomains(
-                            RandomChoices.drawSubset(random, correct, groupSize - hostileCount));
+                        .getObjectsBuilderList()
+                        .subList(shard * objectsPerShard, (shard + 1) * objectsPerShard)
+                        .forEach(object -> object.addAllPinnedDomains(pinned));
                   }
                 })
             .build();
     return new Scenario(
         seed,
         cluster,
-        conditions.requestsPerSecondPerObject() * objectCount,
+        conditions.requestsPerSecondPerObject() * shardCount,
         withFaults ? FAULT_KINDS : List.of(),
         conditions.durationMs(),
         MEAN_FAULT_GAP_MS,

@@ -72,6 +72,11 @@ final class AttackCommand implements Callable<Integer> {
   int copyCount = 1;
 
   @Option(
+      names = "--objects-per-shard",
+      description = "Replaces each object with a shard of this many. Default: ${DEFAULT-VALUE}.")
+  int objectsPerShard = 1;
+
+  @Option(
       names = "--rate",
       description = "Requests a second for each object. Default: ${DEFAULT-VALUE}.")
   int requestsPerSecond = Attack.Conditions.DEFAULT.requestsPerSecondPerObject();
@@ -121,7 +126,8 @@ final class AttackCommand implements Callable<Integer> {
           attacks.stream()
               .map(
                   attack ->
-                      executor.submit(() -> new AttackSimulation(attack, options).runAttack()))
+                      executor.submit(
+                          () -> new AttackSimulation(attack, objectsPerShard, options).runAttack()))
               .toList();
       for (int i = 0; i < attacks.size(); i++) {
         RunResult result = futures.get(i).get();
@@ -141,13 +147,15 @@ final class AttackCommand implements Callable<Integer> {
           || threadCount < 1
           || hostsPerDomain < 1
           || copyCount < 1
+          || objectsPerShard < 1
           || requestsPerSecond < 1
           || durationMs < 1
           || floodIntervalMs < 1
           || cpuSlowdown < 0) {
         throw new IllegalArgumentException(
-            "--seeds, --threads, --hosts-per-domain, --copies, --rate, --duration-ms and"
-                + " --flood-interval-ms must be positive, and --cpu-slowdown must not be negative");
+            "--seeds, --threads, --hosts-per-domain, --copies, --objects-per-shard, --rate,"
+                + " --duration-ms and --flood-interval-ms must be positive, and"
+                + " --cpu-slowdown must not be negative");
       }
       List<Attack> attacks = new ArrayList<>();
       for (String behavior : behaviors) {

@@ -35,8 +35,12 @@ public final class AttackSimulation {
   private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
+    this(attack, /* objectsPerShard= */ 1, traceOptions);
+  }
+
+  AttackSimulation(Attack attack, int objectsPerShard, TraceOptions traceOptions) {
     this.attack = attack;
-    scenario = attack.createScenario();
+    scenario = attack.createScenario(objectsPerShard);
     simulation = new Simulation(scenario, traceOptions);
     simulation.floodIntervalMs = attack.conditions().floodIntervalMs();
   }
@@ -80,10 +84,10 @@ public final class AttackSimulation {
     simulation.counts.put(
         "sanction_verifications", scenario.cluster().getIdentity().getSanctionVerificationCount());
     simulation.monitor.checkFinalState();
-    for (int object = 0; object < attack.hostileMemberCounts().size(); object++) {
+    for (int shard = 0; shard < attack.hostileMemberCounts().size(); shard++) {
       simulation.counts.merge(
           "max_hostile_gain",
-          countMaxHostileMembers(object) - attack.hostileMemberCounts().get(object),
+          countMaxHostileMembers(shard) - attack.hostileMemberCounts().get(shard),
           Math::max);
     }
     if (!attack.withFaults()) {
@@ -180,7 +184,7 @@ public final class AttackSimulation {
             isHostile(domain)
                 || (removal.getCause() == Cause.CAUSE_DISPLACED && rank >= view.getReplicaCount())
                 || (removal.getCause() == Cause.CAUSE_CHECKPOINT_VOIDED
-                    && listCapturedObjects().contains(view.getShard())),
+                    && listCapturedShards().contains(view.getShard())),
             "domain %d, of rank %d, left object %d for %s",
             domain,
             rank,
@@ -190,11 +194,11 @@ public final class AttackSimulation {
     }
   }
 
-  /** Returns the most compromised members that any view of {@code object} has had. */
-  private long countMaxHostileMembers(int object) {
+  /** Returns the most compromised members that any view of {@code shard} has had. */
+  private long countMaxHostileMembers(int shard) {
     return simulation.monitor.getLog().getRecords().stream()
         .map(record -> record.getViewChange().getView())
-        .filter(view -> view.getShard() == object)
+        .filter(view -> view.getShard() == shard)
         .mapToLong(
             view ->
                 view.getMembersList().stream()
@@ -205,10 +209,10 @@ public final class AttackSimulation {
   }
 
   private void checkAvailability() {
-    Set<Integer> capturedObjects = listCapturedObjects();
+    Set<Integer> capturedShards = listCapturedShards();
     List<Workload.Completion> completions =
         simulation.workload.getCompletions().stream()
-            .filter(completion -> !capturedObjects.contains(completion.object()))
+            .filter(completion -> !capturedShards.contains(getShard(completion)))
             .toList();
     long[] latenciesMs =
         completions.stream()
@@ -223,7 +227,7 @@ public final class AttackSimulation {
             .map(Workload.Completion::object)
             .distinct()
             .count());
-    simulation.counts.put("captured_objects", (long) capturedObjects.size());
+    simulation.counts.put("captured_objects", (long) capturedShards.size());
     simulation.counts.put("uncaptured_requests_failed", failedCount);
     if (latenciesMs.length > 0) {
       simulation.counts.put("latency_p50_ms", latenciesMs[latenciesMs.length / 2]);
@@ -241,17 +245,17 @@ public final class AttackSimulation {
       Invariant.AVAILABLE_UNDER_ATTACK.checkCondition(
           completion.certified()
               || (elapsedMs <= MAX_BLOCKED_MS
-                  && countMaxHostileMembers(completion.object()) > toleratedCount),
+                  && countMaxHostileMembers(getShard(completion)) > toleratedCount),
           "a request to object %d that was sent %d ms into the attack failed",
           completion.object(),
           elapsedMs);
     }
   }
 
-  private Set<Integer> listCapturedObjects() {
+  private Set<Integer> listCapturedShards() {
     return IntStream.range(0, attack.hostileMemberCounts().size())
         .filter(
-            object -> countMaxHostileMembers(object) >= Quorums.getGroupQuorum(attack.groupSize()))
+            shard -> countMaxHostileMembers(shard) >= Quorums.getGroupQuorum(attack.groupSize()))
         .boxed()
         .collect(Collectors.toSet());
   }
@@ -260,7 +264,7 @@ public final class AttackSimulation {
     // Without a quorum, a covert liar can be convicted before it has signed a wrong header.
     boolean isCovertQuorum =
         attack.behavior().equals("covert-fork")
-            && listCapturedObjects().size() == attack.hostileMemberCounts().size();
+            && listCapturedShards().size() == attack.hostileMemberCounts().size();
     if (!PROVABLE_BEHAVIORS.contains(attack.behavior()) && !isCovertQuorum) {
       return;
     }
@@ -291,6 +295,10 @@ public final class AttackSimulation {
       Invariant.ATTACK_TOOK_PLACE.checkCondition(
           simulation.attackCounters.getCounts().containsKey(counter), "counter %s is 0", counter);
     }
+  }
+
+  private int getShard(Workload.Completion completion) {
+    return simulation.monitor.getLineage().getOwner(completion.object());
   }
 
   private boolean isHostile(int domain) {

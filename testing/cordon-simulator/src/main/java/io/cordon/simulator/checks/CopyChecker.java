@@ -86,8 +86,8 @@ final class CopyChecker {
   }
 
   void checkReceipt(int shard, long height) {
-    // No receipt depends on the heights up to a restore.
-    receiptHeights[shard] = Math.max(receiptHeights[shard], histories.getRestoredHeight(shard));
+
+    receiptHeights[shard] = Math.max(receiptHeights[shard], histories.getEmptyStartHeight(shard));
     while (enabled && receiptHeights[shard] < height) {
 
       OrderEntry entry =
@@ -170,7 +170,8 @@ final class CopyChecker {
   private void checkHolders(Item item, long height) {
     ShardLineage lineage = histories.getLineage();
     for (int shard = 0; shard < lineage.getShardCount(); shard++) {
-      if (lineage.haveSameHistory(shard, item.shard, height)) {
+      if (lineage.haveSameHistory(shard, item.shard, height)
+          && height > histories.getEmptyStartHeight(shard)) {
         checkHolders(item, height, shard);
       }
     }

@@ -58,6 +58,7 @@ final class ShardHistories implements ReferenceLog.Listener {
   private final Set<OrderEntry> restoringEntries = new HashSet<>();
   private final List<List<Position>> positions = new ArrayList<>();
   private final List<ByteString> startOrderHashes = new ArrayList<>();
+  private final Map<Integer, Long> emptyStartHeights = new HashMap<>();
   private final Map<Integer, SequentialReplay> replays = new HashMap<>();
   private final Map<ViewKey, View> views = new HashMap<>();
   private final Map<Long, PlacedReplica> placedReplicas = new HashMap<>();
@@ -144,13 +145,12 @@ final class ShardHistories implements ReferenceLog.Listener {
     return digest;
   }
 
-  /** Returns the last height in the history of {@code shard} that restores a state, or 0. */
-  long getRestoredHeight(int shard) {
-    return restoringEntries.stream()
-        .filter(entry -> lineage.haveSameHistory(shard, entry.getShard(), entry.getHeight()))
-        .mapToLong(OrderEntry::getHeight)
-        .max()
-        .orElse(0);
+  /**
+   * Returns the last height from which {@code shard} has started with the empty state, or 0. Hosts
+   * store nothing for that state.
+   */
+  long getEmptyStartHeight(int shard) {
+    return emptyStartHeights.getOrDefault(shard, 0L);
   }
 
   long getHeight(int shard) {
@@ -272,6 +272,10 @@ final class ShardHistories implements ReferenceLog.Listener {
         .forEach(position -> checkObjects(position.entry, /* mayPrecedeSplit= */ true));
     positions.add(new ArrayList<>(parentHistory.subList(0, (int) height)));
     startOrderHashes.add(head.getOrderHash());
+    ByteString root = state.getGroup(split.getChild()).getCheckpoints(0).getStateRoot();
+    emptyStartHeights.put(
+        split.getChild(),
+        root.equals(ObjectState.EMPTY.getRoot()) ? height : getEmptyStartHeight(split.getParent()));
   }
 
   /** Until the commit of a split, the parent may order empty batches above its height. */
@@ -400,6 +404,7 @@ final class ShardHistories implements ReferenceLog.Listener {
         .anyMatch(item -> item.getRestored() && item.getHeight() == entry.getHeight())) {
       // Tests restore only the empty state.
       restoringEntries.add(entry);
+      emptyStartHeights.put(shard, entry.getHeight());
     } else {
       checkVoters(entry);
       checkVotingDomains(entry);

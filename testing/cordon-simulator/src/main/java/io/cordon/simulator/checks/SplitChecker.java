@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.ShardSplit;
 import io.cordon.protocol.proto.SplitShard;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class SplitChecker implements ReferenceLog.Listener {
   private final ShardLineage lineage;
   private final int[] requestedReplicaCounts;
 
+  /** A pending group size falls with the number of domains. */
+  private final int[] minReplicaCounts;
+
   /** In the end, a shard has either only objects of such a set, or none of them. */
   private final List<BitSet> separatedSets = new ArrayList<>();
 
@@ -33,6 +37,7 @@ public final class SplitChecker implements ReferenceLog.Listener {
         cluster.getGenesis().getObjectsList().stream()
             .mapToInt(object -> object.getReplicaCount())
             .toArray();
+    minReplicaCounts = requestedReplicaCounts.clone();
     checkOwners();
   }
 
@@ -48,6 +53,9 @@ public final class SplitChecker implements ReferenceLog.Listener {
             .getChange()
             .getActionsList()
             .forEach(this::recordRequest);
+      } else if (record.hasMembershipChange()) {
+        int domainCount = state.getRoster().getActiveDomains().size();
+        Arrays.setAll(minReplicaCounts, object -> Math.min(minReplicaCounts[object], domainCount));
       }
     }
     checkOwners();
@@ -62,7 +70,8 @@ public final class SplitChecker implements ReferenceLog.Listener {
     for (int object = 0; object < requestedReplicaCounts.length; object++) {
       int shard = lineage.getOwner(object);
       int replicaCount = state.getGroup(shard).getView().getReplicaCount();
-      if (replicaCount != requestedReplicaCounts[object]) {
+      if (replicaCount > requestedReplicaCounts[object]
+          || replicaCount < minReplicaCounts[object]) {
         return "object %d has the group size %d, expected %d"
             .formatted(object, replicaCount, requestedReplicaCounts[object]);
       }
@@ -81,6 +90,8 @@ public final class SplitChecker implements ReferenceLog.Listener {
     SplitShard split = action.getSplitShard();
     if (action.hasSetReplicaCount()) {
       requestedReplicaCounts[action.getSetReplicaCount().getObject()] =
+          action.getSetReplicaCount().getReplicaCount();
+      minReplicaCounts[action.getSetReplicaCount().getObject()] =
           action.getSetReplicaCount().getReplicaCount();
     } else if (split.hasObject()) {
       separatedSets.add(ShardLineage.decodeObjects(split.getObject(), List.of()));
