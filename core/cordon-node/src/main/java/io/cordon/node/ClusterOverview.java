@@ -71,7 +71,7 @@ public record ClusterOverview(
    * learners replace the members at once.
    *
    * @param domains the domains that lost replicas
-   * @param replicaCount the members that were lost
+   * @param replicaCount the members that were lost, once for each of their objects
    */
   public record Recovery(
       long startTimeMs,

@@ -205,7 +205,7 @@ final class EventTimeline {
     for (Member member : getView(shard).getMembersList()) {
       if (Views.findByReplicaId(current.getMembersList(), member.getReplicaId()) == null
           && (degraded || isConvicted(member.getHost()))) {
-        lostReplicaCount++;
+        lostReplicaCount += Views.getObjects(current).getObjectCount();
         recoveringDomains.set(member.getDomain());
       }
     }

@@ -84,6 +84,12 @@ final class TopCommand implements Callable<Integer> {
     }
   }
 
+  private static Object abbreviateCell(Object cell) {
+    return cell instanceof String text && text.matches("[\\d,-]+,[\\d-]+")
+        ? TextTable.abbreviateObjects(text)
+        : cell;
+  }
+
   private void printActivity(ClusterActivity activity) {
     ActivityTables tables = new ActivityTables(activity, maxRowCount);
     List<String> lines = new ArrayList<>(tables.listSummaryLines());
@@ -93,7 +99,9 @@ final class TopCommand implements Callable<Integer> {
               table.headings().stream()
                   .map(heading -> heading.toUpperCase(Locale.ROOT))
                   .toArray(String[]::new));
-      table.rows().forEach(row -> text.addRow(row.toArray()));
+      table
+          .rows()
+          .forEach(row -> text.addRow(row.stream().map(TopCommand::abbreviateCell).toArray()));
       lines.addAll(text.formatLines());
     }
     output.printReport(mapper.valueToTree(activity), lines);

@@ -13,6 +13,7 @@ public final class ShardNames {
     ObjectSet objects = Views.getObjects(view);
     return objects.getObjectCount() == 1
         ? "object " + objects
-        : "shard %d (objects %s)".formatted(view.getShard(), objects);
+        : "shard %d (objects %s)"
+            .formatted(view.getShard(), TextTable.abbreviateObjects(objects.toString()));
   }
 }

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 
 /** Rows of text with aligned columns. */
 public final class TextTable {
+  private static final int MAX_OBJECT_LIST_LENGTH = 40;
+
   private final List<List<String>> rows = new ArrayList<>();
 
   public TextTable(String... header) {
@@ -34,6 +36,15 @@ public final class TextTable {
       lines.add(line.toString().stripTrailing());
     }
     return lines;
+  }
+
+  /** Shortens a long list of objects. Cycling group sizes leave a shard no ranges. */
+  public static String abbreviateObjects(String objects) {
+    return objects.length() <= MAX_OBJECT_LIST_LENGTH
+        ? objects
+        : objects.substring(0, objects.lastIndexOf(',', MAX_OBJECT_LIST_LENGTH / 2))
+            + ",..."
+            + objects.substring(objects.lastIndexOf(','));
   }
 
   /** Formats a JSON array as its elements, and null or an empty value as a dash. */

@@ -123,7 +123,7 @@ final class StatusText {
       }
       table.addRow(
           group.path("shard"),
-          group.path("shard_objects"),
+          TextTable.abbreviateObjects(group.path("shard_objects").asText()),
           group.path("view"),
           group.path("height"),
           members.size()

@@ -34,6 +34,14 @@ class StatusTextTest {
         .containsSequence("LEARNER COPY", "d01-h00 complete", "d02-h00 incomplete");
   }
 
+  @Test
+  void aLongListOfObjectsIsAbbreviated() {
+    addGroup(3).put("shard_objects", "0,3,6,9,12,15,18,21,24,27,30,33,36,39,42,45");
+
+    assertThat(formatLines(/* showMembers= */ false))
+        .contains("0 0,3,6,9,12,15,18,21,...,45 0 0 1/1 1 3/3 d00-h00");
+  }
+
   private ObjectNode addGroup(int completeCopyCount) {
     ObjectNode group = groups.addObject();
     group
