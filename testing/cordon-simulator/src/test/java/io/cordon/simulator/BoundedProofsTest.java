@@ -3,11 +3,14 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In 16 domains f is 5, so seven of the 2f + 2 copies must answer. */
 class BoundedProofsTest {
@@ -68,6 +71,34 @@ class BoundedProofsTest {
           assertThat(script.simulation.cluster.getHosts())
               .allSatisfy(host -> assertThat(countEndorserWork(host)).isZero());
         });
+  }
+
+  /** In ten domains a receipt needs five, so a shard with three copies always needs proofs. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void aSplitOfAShardWithADirectoryNeedsProofsOnlyWithTooFewCopies(int copyCount) {
+    Simulation simulation =
+        FailureCaseTest.createSimulation(
+            TestCluster.newBuilder()
+                .setDomains(10, 1)
+                .setObjects(4, 3)
+                .setShardCount(1)
+                .setParameters(RankedCluster.PARAMETERS.toBuilder().setCopyCount(copyCount).build())
+                .build());
+    FailureCaseTest.runUnderLoad(
+        simulation,
+        _ -> {
+          simulation.requestSplit(2);
+          simulation.waitForSplits();
+          simulation.runForMs(5_000);
+          assertThat(simulation.getClusterState().getShardCount()).isEqualTo(2);
+          long workCount =
+              simulation.cluster.getHosts().stream()
+                  .mapToLong(BoundedProofsTest::countEndorserWork)
+                  .sum();
+          assertThat(workCount > 0).as("%d bytes and votes", workCount).isEqualTo(copyCount == 3);
+        });
+    assertThat(simulation.workload.getFailedCount()).isZero();
   }
 
   private static RankedCluster createCluster(IntStream hostileDomains) {
