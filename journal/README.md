@@ -26,6 +26,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [Rotating the members of a copyset](copyset-rotation.md)
 - [One placement reconciler](reconciler.md)
 - [Mass replacement with learners](mass-replacement.md)
+- [Placement of shards, and repair by need](repair-by-need.md)
+- [Substitution before sanctions](substitution.md)
 - [Balancing by load](balancing.md)
 - [Block-signed checkpoint reports](block-signed-reports.md)
 - [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)

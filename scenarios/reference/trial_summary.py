@@ -217,6 +217,8 @@ def generate_lines(directory: Path) -> Iterator[str]:
     if (sanctions := report.get("correct_host_sanctions")) is not None:
         yield f"\nSanctions of correct hosts: {len(sanctions)}"
         yield from map(json.dumps, sanctions[:MAX_LISTED_ITEMS])
+    if (substitutions := report.get("substitutions")) is not None:
+        yield f"Substitutions: {len(substitutions)}"
 
 
 def format_summary(directory: Path) -> str:

@@ -7,7 +7,6 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Group;
-import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.Map;
@@ -177,12 +176,7 @@ class HostSelectionTest {
   }
 
   private List<Member> listPlacedSince(int firstRecord) {
-    return driver.records.stream()
-        .skip(firstRecord)
-        .filter(ManagementRecord::hasCandidateChange)
-        .filter(record -> !record.getCandidateChange().getCancelled())
-        .map(record -> record.getCandidateChange().getCandidate())
-        .toList();
+    return Placements.listNewCandidates(driver, firstRecord);
   }
 
   private boolean areGroupsFull() {

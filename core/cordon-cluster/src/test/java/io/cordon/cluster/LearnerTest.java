@@ -57,10 +57,13 @@ class LearnerTest {
   }
 
   @Test
-  void thirteenLostDomainsAreReplacedByRankInTheCommitThatConvictsThem() {
+  void thirteenLostDomainsAreReplacedByRankBeforeTheirConviction() {
     driver.transferMs = 100_000;
     driver.silentDomains.addAll(domains.subList(0, 13));
-    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 5_000);
+    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 1_500);
+    assertThat(driver.getMemberDomains(0)).isEqualTo(domains.subList(13, COPY_COUNT));
+
+    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 3_500);
 
     assertThat(driver.getMemberDomains(0)).isEqualTo(domains.subList(13, COPY_COUNT));
     assertThat(getGroup().getCandidatesList()).hasSize(13);

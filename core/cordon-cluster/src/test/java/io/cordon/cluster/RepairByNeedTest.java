@@ -3,8 +3,6 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.CandidateChange;
-import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import java.util.List;
 import java.util.Set;
@@ -108,13 +106,7 @@ class RepairByNeedTest {
   }
 
   private List<Member> listPlacements() {
-    return driver.records.stream()
-        .skip(initialRecordCount)
-        .filter(ManagementRecord::hasCandidateChange)
-        .map(ManagementRecord::getCandidateChange)
-        .filter(change -> !change.getCancelled())
-        .map(CandidateChange::getCandidate)
-        .toList();
+    return Placements.listNewCandidates(driver, initialRecordCount);
   }
 
   private int countMaxDomains() {

@@ -37,11 +37,11 @@ class SpareTest {
   }
 
   @Test
-  void aSpareFillsAVacancyInTheSameCommitAndIsReplaced() throws InvalidMessageException {
+  void aSpareReplacesALostMemberAndGetsASuccessorAtTheConviction() throws InvalidMessageException {
     Member spare = getSpare();
     driver.transferMs = 3_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
-    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 5_000);
+    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 5_000);
     assertThat(driver.getMembers(0)).anyMatch(m -> m.getReplicaId() == spare.getReplicaId());
     assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT + 1));
   }
@@ -82,10 +82,9 @@ class SpareTest {
     Member spare = getSpare();
 
     driver.runUntil(() -> driver.getMemberDomains(0).contains(lostDomain), 32_000);
-    driver.runFor(900);
-    assertThat(getGroup().getCandidatesList()).hasSize(2).contains(spare);
 
-    driver.runFor(300);
+    assertThat(getGroup().getCompleteLearnersList()).hasSize(1);
+    assertThat(getSpare()).isNotEqualTo(spare);
     assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT));
   }
 
@@ -138,6 +137,16 @@ class SpareTest {
 
   @Test
   void domainsThatReturnCancelTheEarlySpareAndCauseOneEachInFiveMinutes() {
+    // From protocol version 6 the spare substitutes for one of them, which changes the members.
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setProtocolVersion(5)
+                .setParameters(LogDriver.createCopyParameters(REPLICA_COUNT + 1))
+                .setDomains(13, 2)
+                .setObjects(1, REPLICA_COUNT));
+    driver.orderBatch(0);
+    driver.runFor(5_000);
     Member spare = getSpare();
     driver.transferMs = 3_000;
     // The number of spares during each silence, and the time after it.

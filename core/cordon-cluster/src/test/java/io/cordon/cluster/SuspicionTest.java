@@ -35,10 +35,12 @@ class SuspicionTest {
     driver.roundLags.put(domain, 85L);
 
     driver.runFor(7_900);
-    assertThat(driver.getRemovalCauses()).isEmpty();
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
 
     driver.applyCommit();
-    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
+    assertThat(driver.effects.records())
+        .extracting(record -> record.getPurgatoryChange().getCause())
+        .containsOnlyOnce(Cause.CAUSE_DOMAIN_SILENT);
   }
 
   @Test
@@ -48,10 +50,12 @@ class SuspicionTest {
     driver.silentDomains.add(domain);
 
     driver.runFor(3_900);
-    assertThat(driver.getRemovalCauses()).isEmpty();
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
 
     driver.applyCommit();
-    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_DOMAIN_SILENT);
+    assertThat(driver.effects.records())
+        .extracting(record -> record.getPurgatoryChange().getCause())
+        .containsOnlyOnce(Cause.CAUSE_DOMAIN_SILENT);
   }
 
   @Test
@@ -62,7 +66,7 @@ class SuspicionTest {
 
     driver.runFor(10_000);
 
-    assertThat(driver.getRemovalCauses()).isEmpty();
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
   }
 
   @Test

@@ -88,6 +88,22 @@ final class HostMonitor {
     return reports;
   }
 
+  /**
+   * Returns a report for each host that has missed its heartbeats, until the standbys' majority
+   * decides whether it is down. This standby's word suffices, because the report is no sanction.
+   */
+  List<HostReport> createUnresponsiveReports() {
+    long timeoutMs = parameters.getSuspicionTimeoutMs();
+    List<HostReport> reports = new ArrayList<>();
+    records.forEach(
+        (host, record) -> {
+          if (record.heard && record.silenceMs >= timeoutMs / 4 && record.silenceMs < timeoutMs) {
+            reports.add(HostReport.newBuilder().setHost(host).setUnresponsive(true).build());
+          }
+        });
+    return reports;
+  }
+
   private int countAccusers(List<Integer> standbys, int host) {
     int accuserCount = 0;
     for (int standby : standbys) {

@@ -432,6 +432,9 @@ final class Standby implements LogApplication {
       List<HostReport> reports =
           new ArrayList<>(
               monitor.createReports(getRoster(), clusterState.getGlobalState().getDownHostsList()));
+      if (ProtocolFeature.SUBSTITUTION.isEnabled(stateMachine.getProtocolVersion())) {
+        reports.addAll(monitor.createUnresponsiveReports());
+      }
       for (int host : log.listCatchingUpValidators()) {
         if (getRoster().isActiveHost(host)
             && stateMachine.needsCatchUpReport(getRoster().getDomainOf(host), context.domain())) {

@@ -10,6 +10,26 @@ public record Complaint(long replicaId, boolean slow) {
   /** No replica id has this bit. Both kinds thus share one quota, and the block limit stays. */
   private static final long SLOW_FLAG = 1L << 63;
 
+  /** No replica id has this bit either, so earlier protocol versions ignore such an element. */
+  private static final long BLOCKING_FLAG = 1L << 62;
+
+  /**
+   * Returns the element by which a witness says that the group lacks a quorum without this late
+   * member. It leads only to a substitution, and requires protocol version 6.
+   */
+  public static Complaint createAboutBlocking(long replicaId) {
+    return new Complaint(replicaId | BLOCKING_FLAG, /* slow= */ false);
+  }
+
+  public boolean isAboutBlocking() {
+    return (replicaId & BLOCKING_FLAG) != 0;
+  }
+
+  /** Returns the id that a complaint {@link #isAboutBlocking about blocking} names. */
+  public long getBlockingReplicaId() {
+    return replicaId & ~BLOCKING_FLAG;
+  }
+
   public static Complaint decodeComplaint(long encoding) {
     return new Complaint(encoding & ~SLOW_FLAG, (encoding & SLOW_FLAG) != 0);
   }

@@ -125,6 +125,9 @@ public enum ProtocolFeature {
   /** A bundled vote counts only while its host has exactly the replica ids that cast it. */
   BOUND_BUNDLE_VOTES(6),
 
+  /** A member that does not answer, or yields to a better rank, becomes a learner under its id. */
+  SUBSTITUTION(6),
+
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

@@ -322,11 +322,12 @@ final class ReplicaSet {
       }
     } else if (member != null) {
       startMember(update, member);
-    } else if (placementSeen || isUnboundOnIntactDisk(group, replicaId)) {
+    } else if (Views.findCompleteLearner(group, replicaId) == null
+        && (placementSeen || isUnboundOnIntactDisk(group, replicaId))) {
       startCandidate(update, replicaId);
     } else {
-      // The feed can be old, so the id may have joined and signed with data that is now lost.
-      resignId(shard, replicaId, "it was placed before this start and has no copy");
+      // The id has signed with data that is now lost, or may have if the feed is old.
+      resignId(shard, replicaId, "it can have signed with a copy that is gone");
     }
   }
 

@@ -32,12 +32,20 @@ class BlockingMembersTest {
     assertNoRequestFails(new Attack("stall", 13, 1, 7, List.of(4, 4, 4), false, 1));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  @Test
+  void fourWithholdingMembersOfSevenFailNoRequest() {
+    assertWithholdingFailsNoRequest(Attack.DEFAULT_LEARNERS);
+  }
+
+  @Test
   @ExpectedFailure(
-      reason = "Members that block a quorum are replaced only after the first requests time out",
+      reason = "Without learners, blocking members are replaced only after requests time out",
       messagePattern = "failed requests of")
-  void fourWithholdingMembersOfSevenFailNoRequest(int copyCount) {
+  void fourWithholdingMembersWithoutLearnersFailNoRequest() {
+    assertWithholdingFailsNoRequest(Attack.NO_LEARNERS);
+  }
+
+  private static void assertWithholdingFailsNoRequest(int copyCount) {
     assertNoRequestFails(
         new Attack("withhold-replies", 13, 1, 7, List.of(4, 4, 4), false, 1)
             .withCopyCount(copyCount));

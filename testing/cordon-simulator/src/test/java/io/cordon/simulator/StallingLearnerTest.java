@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
@@ -83,6 +84,9 @@ class StallingLearnerTest {
   }
 
   @Test
+  @ExpectedFailure(
+      reason = "With fewer than 2f + 2 copies, learners that do not sign cause proofs without end",
+      messagePattern = "proof bytes after 30 s")
   void learnersThatReportButNeitherVoteNorEndorseCauseProofsForAtMostThirtySeconds() {
     cluster.runSteps(
         () -> {

@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,9 +27,6 @@ class WithholdingInTurnTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "Each further set of withholding members adds about 3 s to the outage",
-      messagePattern = "failed requests of")
   void eightDomainsThatWithholdInTurnFailNoRequestAfterEightSeconds() {
     RankedCluster cluster =
         new RankedCluster(RankedCluster.createBuilder(25, 5), IntStream.range(0, 8));

@@ -143,6 +143,11 @@ public final class HistoryAuditor {
       return;
     }
     candidates.put(candidate.getReplicaId(), new Candidate(change.getShard(), candidate.getHost()));
+    // Only a current member that becomes a learner on its own host can join again.
+    if (views.get(change.getShard()) instanceof View view
+        && Views.hasMember(view, candidate.getHost(), candidate.getReplicaId())) {
+      joinedReplicaIds.remove(candidate.getReplicaId());
+    }
     if (purgatory.get(candidate.getHost())) {
       startedInPurgatory.add(candidate.getReplicaId());
     }

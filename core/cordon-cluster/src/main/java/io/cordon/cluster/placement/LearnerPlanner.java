@@ -240,14 +240,20 @@ final class LearnerPlanner {
   /** Each will make a member a learner, so no worse-ranked domain needs a copy in its place. */
   private int countHigherCandidates(
       GroupState group, BitSet usableDomains, List<Integer> lowerDomains, int moveCount) {
-    if (!state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
-        || group.members.size() + usableDomains.cardinality()
-            <= state.getRequiredHolderCount(group)) {
+    if (!state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)) {
       return 0;
     }
     BitSet higherDomains = (BitSet) usableDomains.clone();
     lowerDomains.forEach(higherDomains::clear);
-    return higherDomains.cardinality() + moveCount;
+    if (countMissingCopies(group) == 0) {
+      return higherDomains.cardinality() + moveCount;
+    }
+    // Settling must not wait for a transfer that may be feigned.
+    return (int)
+        group.candidates.stream()
+            .filter(Candidates::isComplete)
+            .filter(learner -> higherDomains.get(learner.getMember().getDomain()))
+            .count();
   }
 
   private int countBackgroundSlots(GroupState group) {

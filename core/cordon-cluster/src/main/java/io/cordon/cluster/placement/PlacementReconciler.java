@@ -38,6 +38,7 @@ public final class PlacementReconciler {
   private final Purgatory purgatory;
   private final HostSelector hostSelector;
   private final Promotions promotions;
+  private final Substitutions substitutions;
   private final TransferQueue queue;
   private final StalledCandidates stalledCandidates;
   private final LearnerPlanner learners;
@@ -57,6 +58,7 @@ public final class PlacementReconciler {
     promotions =
         new Promotions(
             state, viewChanges, joins, (group, domain) -> !findFreeHosts(group, domain).isEmpty());
+    substitutions = new Substitutions(state, viewChanges, promotions);
     queue = new TransferQueue(state, viewChanges, hostSelector);
     stalledCandidates = new StalledCandidates(state, viewChanges, hostSelector, queue);
     learners = new LearnerPlanner(state, hostSelector, queue, this::acceptsCandidate);
@@ -147,6 +149,7 @@ public final class PlacementReconciler {
 
   private void updateMembers(GroupState group) {
     Penalties.removeDecayedPenalties(state, group);
+    ReturnBackoffs.removeDecayedBackoffs(state, group);
     while (group.members.size() > group.placement.getTargetCount()) {
       MemberState worst = Promotions.findWorstMember(group, Penalties.rankDomains(state, group));
       viewChanges.removeMember(group, worst, Cause.CAUSE_OPERATOR);
@@ -159,6 +162,7 @@ public final class PlacementReconciler {
                 || Demand.hasRemainingMember(state, group, candidate.getMember().getDomain()));
     learners.checkDeadlines(group);
     promotions.promoteCandidates(group);
+    substitutions.substituteMembers(group);
   }
 
   private void advanceAttempt(GroupState group, Demand demand) {

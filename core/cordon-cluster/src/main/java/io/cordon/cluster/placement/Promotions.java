@@ -8,6 +8,7 @@ import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Removal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -96,22 +97,19 @@ final class Promotions {
   /**
    * A complete learner is already voting, so it joins in the commit that opens the vacancy. One
    * that lags joins only if no other is left, and only in place of a member that is missing or
-   * withholds.
+   * withholds. One within its backoff comes after that.
    */
   private void promoteLearners(GroupState group, List<Integer> ranking) {
-    List<CandidateRecord.Builder> filling = new ArrayList<>();
     List<CandidateRecord.Builder> lagging = new ArrayList<>();
-    for (CandidateRecord.Builder learner : listByRank(group, ranking)) {
-      if (!Candidates.isComplete(learner)) {
-        filling.add(learner);
-      } else if (isPromotable(group, learner)
-          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))) {
-        if (isLagging(learner)) {
-          lagging.add(learner);
-        } else if (mayJoin(
-            group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
-          promoteCandidate(group, learner, ranking);
-        }
+    List<CandidateRecord.Builder> waiting = new ArrayList<>();
+    for (CandidateRecord.Builder learner : listPromotableLearners(group, ranking)) {
+      if (isWaiting(group, learner)) {
+        waiting.add(learner);
+      } else if (isLagging(learner)) {
+        lagging.add(learner);
+      } else if (mayJoin(
+          group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
+        promoteCandidate(group, learner, ranking);
       }
     }
     lagging.sort(Comparator.comparingLong(CandidateRecord.Builder::getReportedHeight).reversed());
@@ -122,6 +120,53 @@ final class Promotions {
         promoteCandidate(group, learner, ranking);
       }
     }
+    waiting.sort(
+        Comparator.comparingLong(
+            learner -> ReturnBackoffs.getEndMs(group, learner.getMember().getDomain())));
+    for (CandidateRecord.Builder learner : waiting) {
+      if (!isLagging(learner) && Demand.computeDemand(state, group).vacancyCount() > 0) {
+        promoteCandidate(group, learner, ranking);
+      }
+    }
+  }
+
+  /** Returns the learners that may replace a member without an offence, by rank. */
+  List<CandidateRecord.Builder> listSubstitutes(GroupState group) {
+    List<Removal> removals = state.changes.viewChanges.getOrDefault(group.shard, List.of());
+    return listPromotableLearners(group, Penalties.rankDomains(state, group)).stream()
+        .filter(learner -> !isLagging(learner) && !isWaiting(group, learner))
+        .filter(learner -> group.findMemberInDomain(learner.getMember().getDomain()) == null)
+        // A replica changes its role at most once in a commit.
+        .filter(
+            learner ->
+                removals.stream()
+                    .noneMatch(
+                        removal -> removal.getMember().getHost() == learner.getMember().getHost()))
+        .toList();
+  }
+
+  private List<CandidateRecord.Builder> listPromotableLearners(
+      GroupState group, List<Integer> ranking) {
+    List<CandidateRecord.Builder> filling = new ArrayList<>();
+    List<CandidateRecord.Builder> learners = new ArrayList<>();
+    for (CandidateRecord.Builder learner : listByRank(group, ranking)) {
+      if (!Candidates.isComplete(learner)) {
+        filling.add(learner);
+      } else if (isPromotable(group, learner)
+          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))) {
+        learners.add(learner);
+      }
+    }
+    return learners;
+  }
+
+  private boolean isWaiting(GroupState group, CandidateRecord.Builder learner) {
+    return ReturnBackoffs.isWaiting(state, group, learner.getMember().getDomain());
+  }
+
+  private static boolean isReturning(GroupState group, CandidateRecord.Builder candidate) {
+    int domain = candidate.getMember().getDomain();
+    return Penalties.wasIneligible(group, domain) || group.backoffs.containsKey(domain);
   }
 
   /**
@@ -136,6 +181,7 @@ final class Promotions {
             || learner.getLastReportMs()
                 > Math.max(learner.getCaughtUpMs(), nowMs - state.timeouts.progressMs))
         && state.domains.get(domain).getLastHeardMs() >= nowMs - joins.getMaxLagMs()
+        && nowMs >= state.hosts.get(learner.getMember().getHost()).getUnresponsiveEndMs()
         && !Penalties.isIneligible(state, group, domain);
   }
 
@@ -176,6 +222,7 @@ final class Promotions {
                 spare ->
                     vacancyCount > 0
                         || (!needsEveryCopy(group)
+                            && !isWaiting(group, spare)
                             && (spare.getLoaded()
                                 || !state.isEnabled(ProtocolFeature.REPAIR_BY_NEED))
                             && selectDisplaced(group, spare, ranking) != null))
@@ -198,15 +245,21 @@ final class Promotions {
     if (demand.vacancyCount() > 0) {
       return awaitedCount < demand.vacancyCount() || candidate.getState() == State.ACTIVATED;
     }
-    // Domains that were ineligible return one at a time, or together they could block again.
+    // Domains that were ineligible or substituted return one at a time, or together they could
+    // block again.
     return !needsEveryCopy(group)
-        && (!Penalties.wasIneligible(group, candidate.getMember().getDomain())
+        && !isWaiting(group, candidate)
+        && (!isReturning(group, candidate)
             || state.getActiveMs() >= group.placement.getNextReturnMs());
   }
 
-  /** A member that is displaced for its rank is no holder until it has joined as a learner. */
+  /**
+   * Without {@link ProtocolFeature#SUBSTITUTION}, a member that is displaced for its rank is no
+   * holder until it has joined as a learner.
+   */
   private boolean needsEveryCopy(GroupState group) {
-    return Candidates.countCurrentCopies(group) <= state.getRequiredHolderCount(group)
+    return !state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && Candidates.countCurrentCopies(group) <= state.getRequiredHolderCount(group)
         && group.candidates.stream()
             .anyMatch(other -> other.getState() == State.SPARE && !Candidates.isComplete(other));
   }
@@ -273,7 +326,12 @@ final class Promotions {
         return;
       }
     }
-    if (displaced != null) {
+    if (displaced != null
+        && !Demand.isLeaving(state, displaced)
+        && state.getCopyCount(group) > group.placement.getTargetCount()
+        && viewChanges.canDemote(group, displaced)) {
+      viewChanges.demoteMember(group, displaced, Cause.CAUSE_DISPLACED);
+    } else if (displaced != null) {
       viewChanges.removeMember(
           group,
           displaced,
@@ -281,7 +339,7 @@ final class Promotions {
     }
     viewChanges.promoteCandidate(group, candidate);
 
-    if (Penalties.wasIneligible(group, candidate.getMember().getDomain())) {
+    if (isReturning(group, candidate)) {
       group.placement.setNextReturnMs(state.getActiveMs() + state.timeouts.observationMs);
     }
   }

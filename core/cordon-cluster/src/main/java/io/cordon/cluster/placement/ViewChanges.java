@@ -5,6 +5,7 @@ import static io.cordon.protocol.Invariants.checkInvariant;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.FormerLearner;
 import io.cordon.cluster.proto.FormerMember;
+import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.proto.ReplicaRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
@@ -98,6 +99,37 @@ public final class ViewChanges {
         .changes
         .markViewChanged(group)
         .add(Removal.newBuilder().setMember(member.member).setCause(cause).build());
+  }
+
+  /** A host in purgatory has no learner, and a domain has at most one. */
+  boolean canDemote(GroupState group, MemberState member) {
+    HostRecord.Builder host = state.hosts.get(member.host);
+    return state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && !host.hasPurgatory()
+        && !host.getDown()
+        && !host.getDraining()
+        && !state.isFrozen(group)
+        && group.findCandidateInDomain(member.domain) == null;
+  }
+
+  /**
+   * Makes {@code member} a complete learner. It keeps its id, its copy and its chain of reports, so
+   * the shard loses no holder, and all its statements remain evidence about one copy.
+   */
+  void demoteMember(GroupState group, MemberState member, Cause cause) {
+    removeMember(group, member, cause);
+    CandidateRecord.Builder learner =
+        CandidateRecord.newBuilder()
+            .setMember(member.member.toBuilder().clearJoinHeight())
+            .setState(CandidateRecord.State.SPARE)
+            .setDeadlineMs(state.getActiveMs() + state.timeouts.candidateLifetimeMs)
+            .setLoaded(true)
+            .setCopyId(member.copyId);
+    group.addCandidate(learner);
+    state.hostLoads[member.host] += group.getObjectCount();
+    recordCandidate(group, learner.getMember(), false);
+    Candidates.recordCompleteCopy(state, group, learner);
+    Candidates.recordProgress(state, learner.setReportedHeight(member.reportedHeight));
   }
 
   /** Returns the new candidate, which is a spare. */
@@ -227,6 +259,7 @@ public final class ViewChanges {
     if (state.isEnabled(ProtocolFeature.DRAIN_DELAY)) {
       group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
     }
+    ReturnBackoffs.restoreComplaints(state, group, group.members.getLast());
     markTried(group, member.getDomain());
     state.changes.markViewChanged(group);
   }

@@ -89,6 +89,7 @@ final class ChildShards {
             origin.getOrderHash());
     GroupRecord.Builder record =
         GroupRecord.newBuilder()
+            .addAllBackoffs(parent.backoffs.values())
             .addAllPenalties(parent.penalties.values())
             .setContiguousHeight(origin.getHeight());
     record

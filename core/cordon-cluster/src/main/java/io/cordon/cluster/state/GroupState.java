@@ -10,6 +10,7 @@ import io.cordon.cluster.proto.FormerMember;
 import io.cordon.cluster.proto.GroupRecord;
 import io.cordon.cluster.proto.LostBatchRecord;
 import io.cordon.cluster.proto.PlacementRecord;
+import io.cordon.cluster.proto.ReturnBackoff;
 import io.cordon.cluster.proto.SplitRecord;
 import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
@@ -54,6 +55,7 @@ public final class GroupState {
   public final List<FormerLearner> formerLearners;
   public final List<FormerMember> formerMembers;
   public final TreeMap<Integer, DomainPenalty> penalties = new TreeMap<>();
+  public final TreeMap<Integer, ReturnBackoff> backoffs = new TreeMap<>();
   public final LostBatchRecord.Builder lostBatch;
   public final SplitRecord.Builder split;
   public final OrderChain chain;
@@ -89,6 +91,7 @@ public final class GroupState {
     formerLearners = new ArrayList<>(record.getFormerLearnersList());
     formerMembers = new ArrayList<>(record.getFormerMembersList());
     record.getPenaltiesList().forEach(penalty -> penalties.put(penalty.getDomain(), penalty));
+    record.getBackoffsList().forEach(backoff -> backoffs.put(backoff.getDomain(), backoff));
     chain = new OrderChain(shard, record.getChain(), configs);
     tallies = new VoteTallies(record);
     checkpoints = new CheckpointSet(record);
@@ -103,6 +106,7 @@ public final class GroupState {
             .setChain(chain.toRecord())
             .addAllFormerLearners(formerLearners)
             .addAllFormerMembers(formerMembers)
+            .addAllBackoffs(backoffs.values())
             .addAllPenalties(penalties.values());
     if (split.getDeadlineMs() != 0) {
       record.setSplit(split);

@@ -15,7 +15,7 @@ public final class MemberState {
   /** The replica's bit in its group's voter masks. */
   public final long voterMask;
 
-  final long copyId;
+  public final long copyId;
   private final long joinHeight;
 
   /** The domains that have complained in the current period of {@code Complaints}. */
@@ -27,6 +27,14 @@ public final class MemberState {
   public final BitSet slowComplaints;
 
   public ComplaintLevel complaintLevel;
+
+  /** The domains that have found the member to block its group. They count until blockingEndMs. */
+  public final BitSet blockingComplaints;
+
+  public long blockingEndMs;
+
+  /** Whether {@link #blockingComplaints} are enough for a substitution. */
+  public boolean blocking;
 
   /** The last checkpoint height that the replica has reported, or that its join named. */
   public long reportedHeight;
@@ -56,10 +64,13 @@ public final class MemberState {
     complaints = BitSet.valueOf(record.getComplaints().asReadOnlyByteBuffer());
     previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
     slowComplaints = BitSet.valueOf(record.getSlowComplaints().asReadOnlyByteBuffer());
+    blockingComplaints = BitSet.valueOf(record.getBlockingComplaints().asReadOnlyByteBuffer());
+    blockingEndMs = record.getBlockingEndMs();
+    blocking = record.getBlocking();
     complaintLevel = ComplaintLevel.values()[record.getComplaintLevel()];
   }
 
-  ReplicaRecord toRecord() {
+  public ReplicaRecord toRecord() {
     return ReplicaRecord.newBuilder()
         .setMember(member)
         .setCopyId(copyId)
@@ -72,6 +83,9 @@ public final class MemberState {
         .setComplaints(ByteString.copyFrom(complaints.toByteArray()))
         .setPreviousComplaints(ByteString.copyFrom(previousComplaints.toByteArray()))
         .setSlowComplaints(ByteString.copyFrom(slowComplaints.toByteArray()))
+        .setBlockingComplaints(ByteString.copyFrom(blockingComplaints.toByteArray()))
+        .setBlockingEndMs(blockingEndMs)
+        .setBlocking(blocking)
         .setComplaintLevel(complaintLevel.ordinal())
         .build();
   }

@@ -36,6 +36,10 @@ public final class Complaints {
     if (complaint.slow() && !state.isEnabled(ProtocolFeature.DOMAIN_COMPLAINTS)) {
       return;
     }
+    if (complaint.isAboutBlocking()) {
+      applyBlockingComplaint(domain, complaint.getBlockingReplicaId());
+      return;
+    }
     long replicaId = complaint.replicaId();
     if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
       return;
@@ -47,6 +51,33 @@ public final class Complaints {
       member.complaints.set(domain);
       member.slowComplaints.set(domain, complaint.slow());
     }
+  }
+
+  /** Such complaints count for one suspicion timeout from the first, and witnesses repeat them. */
+  private void applyBlockingComplaint(int domain, long replicaId) {
+    if (!state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        || !(state.findGroupOfReplica(replicaId) instanceof GroupState group)
+        || !(group.findMember(replicaId) instanceof MemberState member)) {
+      return;
+    }
+    if (state.getActiveMs() >= member.blockingEndMs) {
+      member.blockingComplaints.clear();
+      member.blockingEndMs = state.getActiveMs() + state.timeouts.suspicionMs;
+    }
+    member.blockingComplaints.set(domain);
+    int complaintCount = state.roster.countActiveDomains(member.blockingComplaints);
+    boolean blocking =
+        complaintCount > state.roster.getMaxFaulty() && 2 * complaintCount > countHeardDomains();
+    state.changes.placementRequired |= blocking && !member.blocking;
+    member.blocking = blocking;
+  }
+
+  private int countHeardDomains() {
+    int heardCount = 0;
+    for (int domain : state.roster.getActiveDomains()) {
+      heardCount += state.domains.get(domain).getSilent() || isLagging(domain) ? 0 : 1;
+    }
+    return heardCount;
   }
 
   /** Only members complain, because no witness can see whose signatures reach a proposer. */
@@ -127,11 +158,8 @@ public final class Complaints {
    */
   public void updateLevels() {
     BitSet activeDomains = new BitSet();
-    int heardDomainCount = 0;
-    for (int domain : state.roster.getActiveDomains()) {
-      activeDomains.set(domain);
-      heardDomainCount += state.domains.get(domain).getSilent() || isLagging(domain) ? 0 : 1;
-    }
+    state.roster.getActiveDomains().forEach(activeDomains::set);
+    int heardDomainCount = countHeardDomains();
     BitSet withholdingHosts = findWithholdingHosts(activeDomains);
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {

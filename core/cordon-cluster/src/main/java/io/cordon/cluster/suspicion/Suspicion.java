@@ -123,7 +123,9 @@ public final class Suspicion {
       return;
     }
     HostRecord.Builder host = state.hosts.get(report.getHost());
-    if (host.getDown() != report.getDown()) {
+    if (report.getUnresponsive()) {
+      host.setUnresponsiveEndMs(state.getActiveMs() + timeouts.maxLagMs);
+    } else if (host.getDown() != report.getDown()) {
       host.setDown(report.getDown());
       state.changes.markGlobalStateChanged();
       if (report.getDown()) {
@@ -156,6 +158,7 @@ public final class Suspicion {
    */
   private void applyCatchUpReport(int reporter, HostReport report) {
     if (report.getDown()
+        || report.getUnresponsive()
         || !state.roster.isActiveHost(report.getHost())
         || !state.isEnabled(ProtocolFeature.CATCH_UP_REPORTS)) {
       return;

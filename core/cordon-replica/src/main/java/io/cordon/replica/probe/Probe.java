@@ -179,13 +179,29 @@ final class Probe {
    * can fetch it from them.
    */
   long getReplyOverdueMs(long extensionMs) {
+    return getReplyOverdueMs(extensionMs, /* headerMarginMs= */ 0);
+  }
+
+  /**
+   * Returns whether the member should yield to a learner if it blocks its group. A header has twice
+   * the margin of a vote, in which a member whose service hangs can say so.
+   */
+  boolean isSubstitutionDue(long extensionMs) {
+    long marginMs = clock.getSubstitutionMarginMs();
+    return getReplyOverdueMs(extensionMs, marginMs) >= marginMs;
+  }
+
+  private long getReplyOverdueMs(long extensionMs, long headerMarginMs) {
     long excessMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
     long overdueMs = 0;
     for (VoteItem item : votes.values()) {
       overdueMs = Math.max(overdueMs, clock.getRecordOverdueMs(item.start().addTime(excessMs)));
     }
     for (HeaderItem item : headers.values()) {
-      overdueMs = Math.max(overdueMs, clock.getMessageOverdueMs(item.start().addTime(excessMs)));
+      overdueMs =
+          Math.max(
+              overdueMs,
+              clock.getMessageOverdueMs(item.start().addTime(excessMs + headerMarginMs)));
     }
     return overdueMs;
   }

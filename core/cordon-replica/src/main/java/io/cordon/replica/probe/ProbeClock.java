@@ -80,6 +80,11 @@ final class ProbeClock {
     return 24 * allowanceMs;
   }
 
+  /** Returns by how much a vote must be overdue before a learner substitutes for its member. */
+  long getSubstitutionMarginMs() {
+    return allowanceMs / 2;
+  }
+
   Instant getNow() {
     return now;
   }

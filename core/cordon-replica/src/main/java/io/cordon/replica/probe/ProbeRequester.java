@@ -137,9 +137,20 @@ public final class ProbeRequester {
       requestCredit += rate;
     }
     Set<Integer> domains = takeDomains(stalled);
+    if (stalled && tryStartBroadcast()) {
+      domains.addAll(context.getRoster().getActiveDomains());
+    }
     if (!domains.isEmpty()) {
       sendRequests(overdue, domains);
     }
+  }
+
+  /** A substitution needs a majority of witnesses, which the rotation reaches only after 1.5 s. */
+  private boolean tryStartBroadcast() {
+    return !context.isSaturated()
+        && !awaitsSubstitutes()
+        && context.clusterState().getGroup(copy.getShard()).getCompleteLearnersCount() > 0
+        && context.requesterBudget().tryAcquireBroadcast(copy.getShard(), context.getNowMs());
   }
 
   private boolean isWithinBudget() {

@@ -14,6 +14,8 @@ import java.util.Set;
 public final class RequesterBudget {
   private static final long URGENCY_LIFETIME_MS = 500;
 
+  private static final long BROADCAST_INTERVAL_MS = 2_000;
+
   /**
    * A host's shards share the rate of this many. A slow member stalls a whole copyset, and probes
    * for each of its shards would keep that member saturated. See journal/slow-hosts.md.
@@ -32,6 +34,10 @@ public final class RequesterBudget {
   /** The shards that have asked in {@link #sharedTick}, and their number in the tick before. */
   private final BitSet sharingShards = new BitSet();
 
+  /** By shard, until when the local witness's last finding of a blocked group counts. */
+  private final Map<Integer, Long> blockingEndTimesMs = new HashMap<>();
+
+  private long nextBroadcastMs = Long.MIN_VALUE;
   private int sharingCount;
   private long sharedTick;
   private long askedTick;
@@ -45,6 +51,21 @@ public final class RequesterBudget {
     silenceEndTimesMs
         .computeIfAbsent(shard, _ -> new HashMap<>())
         .put(domain, nowMs + URGENCY_LIFETIME_MS);
+  }
+
+  /** Records that the local witness finds fewer than q members of {@code shard} on time. */
+  void recordBlocking(int shard, long nowMs) {
+    blockingEndTimesMs.put(shard, nowMs + URGENCY_LIFETIME_MS);
+  }
+
+  /** Returns whether the blocked {@code shard} may ask all witnesses at once. */
+  boolean tryAcquireBroadcast(int shard, long nowMs) {
+    if (nowMs < nextBroadcastMs
+        || nowMs >= blockingEndTimesMs.getOrDefault(shard, Long.MIN_VALUE)) {
+      return false;
+    }
+    nextBroadcastMs = nowMs + BROADCAST_INTERVAL_MS;
+    return true;
   }
 
   /** Returns the domains in which the member of {@code shard} is silent. */

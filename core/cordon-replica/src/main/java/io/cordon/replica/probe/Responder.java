@@ -74,6 +74,7 @@ public final class Responder {
 
   private long executingHeight;
   private long executingSinceMs;
+  private long lastStalledHeight;
 
   public Responder(ProbeContext context, ProbedCopy copy) {
     this.context = context;
@@ -115,15 +116,19 @@ public final class Responder {
       executingHeight = copy.getExecutingHeight();
       executingSinceMs = context.getNowMs();
     }
-    if (copy.isFaulted()
-        || (executingHeight != 0
-            && context.getNowMs() - executingSinceMs >= MIN_STALLED_EXECUTION_MS)) {
+    if (copy.isFaulted() || isExecutionStalled()) {
       sendAnswer(
           witnessHost, Answer.newBuilder().setStopReason(StopReason.STOP_REASON_EXECUTION_FAILED));
     } else if (copy.mayHaveFencedMembers()) {
       sendAnswer(
           witnessHost, Answer.newBuilder().setStopReason(StopReason.STOP_REASON_SIGNING_SUSPENDED));
     }
+  }
+
+  private boolean isExecutionStalled() {
+    return executingHeight != 0
+        && executingHeight == copy.getExecutingHeight()
+        && context.getNowMs() - executingSinceMs >= MIN_STALLED_EXECUTION_MS;
   }
 
   /** A disk that needs more than two suspicion timeouts has failed, and deserves purgatory. */
@@ -147,6 +152,12 @@ public final class Responder {
     }
     demandsByDomain.values().removeIf(open -> open.expiryMs < context.getNowMs());
     demandsByDomain.values().forEach(this::answerDemand);
+    // A witness that learned of a stalled execution only by its next demand would ask for a
+    // substitute.
+    if (executingHeight != lastStalledHeight && isExecutionStalled()) {
+      lastStalledHeight = executingHeight;
+      demandsByDomain.values().forEach(open -> reportStopReason(open.witnessHost));
+    }
     reservations.keySet().removeIf(reservation -> !isCurrent(reservation));
     reservations.forEach(this::startVote);
   }

@@ -30,8 +30,14 @@ import java.util.stream.Stream;
 
 /** A witness's probes and handovers for one shard. */
 final class ShardWitness {
-  /** A member whose oldest demanded item exceeds its allowance by {@code overdueMs}. */
-  record LateMember(MemberStatus status, long overdueMs) {}
+  /**
+   * A member whose oldest demanded item exceeds its allowance by {@code overdueMs}.
+   *
+   * @param blocking whether a vote or header of it is late, and fewer than q members are on time
+   * @param substitutionDue whether it has been blocking for longer than the margin
+   */
+  record LateMember(
+      MemberStatus status, long overdueMs, boolean blocking, boolean substitutionDue) {}
 
   private final int shard;
   private final ProbeContext context;
@@ -191,11 +197,15 @@ final class ShardWitness {
               .mapToLong(item -> item.getVoterOverdueMs(member, clock.getCrashAllowanceMs()))
               .max()
               .orElse(0);
+      long blockingMs = 0;
+      boolean substitutionDue = false;
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
         overdueMs = Math.max(overdueMs, probe.getReportOverdueMs(member, extensionMs));
-        overdueMs = Math.max(overdueMs, blocked ? probe.getReplyOverdueMs(extensionMs) : 0);
+        blockingMs = blocked ? probe.getReplyOverdueMs(extensionMs) : 0;
+        substitutionDue = blocked && probe.isSubstitutionDue(extensionMs);
+        overdueMs = Math.max(overdueMs, blockingMs);
         // A complaint about a late domain's member has no effect, so the probe only relays.
         boolean redundant =
             context.clusterState().isInLateDomain(member.getMember().getHost())
@@ -205,7 +215,7 @@ final class ShardWitness {
         }
       }
       if (overdueMs > 0 && !member.getInGracePeriod()) {
-        lateMembers.add(new LateMember(member, overdueMs));
+        lateMembers.add(new LateMember(member, overdueMs, blockingMs > 0, substitutionDue));
       }
     }
     return lateMembers;

@@ -43,7 +43,9 @@ public final class Witness {
   private final LongConsumer complaintCounter;
   private final Map<Integer, ShardWitness> shards = new TreeMap<>();
 
-  /** By replica id, when a complaint was submitted that the log does not show yet. */
+  /**
+   * By {@link Complaint#replicaId}, when a complaint was submitted that may still be in transit.
+   */
   private final Map<Long, ProbeClock.Instant> submittedComplaints = new HashMap<>();
 
   private long querySequence;
@@ -147,6 +149,9 @@ public final class Witness {
     if (context.isSaturated() && !status.getStoppedVoting()) {
       return;
     }
+    if (late.blocking()) {
+      reportBlocking(shard, late);
+    }
     int domain = member.getDomain();
     if (status.getDomainLagging()) {
       policy.recordProgress(shard, domain);
@@ -165,6 +170,17 @@ public final class Witness {
       policy.recordComplaint(shard, member, activeTimeMs);
       complaintCounter.accept(1);
       complaintSender.accept(new Complaint(member.getReplicaId(), slow).encodeComplaint());
+    }
+  }
+
+  /** A substitution is no sanction and moves no data, so it has no tolerance for a pause. */
+  private void reportBlocking(int shard, LateMember late) {
+    context.requesterBudget().recordBlocking(shard, context.getNowMs());
+    Complaint complaint = Complaint.createAboutBlocking(late.status().getMember().getReplicaId());
+    if (late.substitutionDue()
+        && context.clusterState().getGroup(shard).getCompleteLearnersCount() > 0
+        && submittedComplaints.putIfAbsent(complaint.replicaId(), clock.getNow()) == null) {
+      complaintSender.accept(complaint.encodeComplaint());
     }
   }
 

@@ -112,7 +112,10 @@ public final class ReplicaRole {
     if (Views.findByReplicaId(group.getCandidatesList(), getReplicaId()) == null) {
       return RoleState.RETIRED;
     }
-    return store.maySign() && Views.findCompleteLearner(group, getReplicaId()) != null && isBound()
+    // A founding member has no binding, and keeps its id when it becomes a learner.
+    return store.maySign()
+            && Views.findCompleteLearner(group, getReplicaId()) != null
+            && !hasJoinedWithOtherCopy()
         ? RoleState.LEARNER
         : RoleState.CANDIDATE;
   }

@@ -1,14 +1,15 @@
 package io.cordon.replica.store;
 
 /**
- * The position of a copy's replica id in its group. The log never reuses an id, so an id only moves
- * towards {@link #RETIRED}. The feed can skip commits, and with them any intermediate state.
+ * The position of a copy's replica id in its group. An id can be a member and a learner in turn,
+ * always with one copy, and the log never reuses a {@link #RETIRED} one. The feed can skip commits,
+ * and with them any intermediate state.
  *
  * <pre>
  * UNKNOWN            to any other
  * CANDIDATE, LEARNER to each other, MEMBER, UNBOUND_MEMBER, RESIGNED, RETIRED
- * MEMBER             to UNBOUND_MEMBER, RESIGNED, RETIRED
- * UNBOUND_MEMBER     to MEMBER, RESIGNED, RETIRED
+ * MEMBER             to any other
+ * UNBOUND_MEMBER     to any other
  * RESIGNED           to RETIRED
  * </pre>
  *
@@ -38,9 +39,8 @@ public enum RoleState {
 
   boolean canTransitionTo(RoleState next) {
     return switch (this) {
-      case UNKNOWN, CANDIDATE, LEARNER -> true;
-      case MEMBER -> next == UNBOUND_MEMBER || next == RESIGNED || next == RETIRED;
-      case UNBOUND_MEMBER -> next != CANDIDATE && next != LEARNER;
+      case UNKNOWN, CANDIDATE, LEARNER, UNBOUND_MEMBER -> true;
+      case MEMBER -> next != UNKNOWN;
       case RESIGNED -> next == RETIRED || next == UNKNOWN;
       case RETIRED -> next == UNKNOWN;
     };

@@ -4,6 +4,8 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.CandidateChange;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -79,6 +81,8 @@ final class ManagementChecker implements ReferenceLog.Listener {
   private void checkRecord(ManagementRecord record) {
     if (record.hasViewChange()) {
       checkView(record.getViewChange().getView(), /* isInitial= */ record.getCommitIndex() == 0);
+    } else if (record.hasCandidateChange()) {
+      recordCandidate(record.getCandidateChange());
     } else if (record.hasPurgatoryChange() && record.getPurgatoryChange().getEntered()) {
       purgatoryHosts.addAll(record.getPurgatoryChange().getHostsList());
     } else if (record.hasPurgatoryChange()) {
@@ -91,6 +95,18 @@ final class ManagementChecker implements ReferenceLog.Listener {
             "domain %d is excluded",
             domain);
       }
+    }
+  }
+
+  /** A current member that becomes a learner keeps its copy, and may join once more. */
+  private void recordCandidate(CandidateChange change) {
+    long replicaId = change.getCandidate().getReplicaId();
+    if (change.getCancelled()) {
+      usedReplicaIds.add(replicaId);
+    } else if (currentViews.get(change.getShard()) instanceof View view
+        && Views.hasMember(view, change.getCandidate().getHost(), replicaId)) {
+      usedReplicaIds.remove(replicaId);
+      readyReplicaIds.add(replicaId);
     }
   }
 

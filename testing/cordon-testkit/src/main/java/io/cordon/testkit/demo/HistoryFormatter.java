@@ -3,7 +3,6 @@ package io.cordon.testkit.demo;
 import com.google.protobuf.TextFormat;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
-import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -88,7 +87,12 @@ final class HistoryFormatter {
         (view.getObjectRangesCount() == 0 ? "object " : "shard ") + view.getShard() + ": ";
     String suffix = " (%d of %d members)".formatted(view.getMembersCount(), view.getReplicaCount());
     for (Removal removal : change.getRemovalsList()) {
-      String verb = removal.getCause() == Cause.CAUSE_DISPLACED ? " is displaced" : " is convicted";
+      String verb =
+          switch (removal.getCause()) {
+            case CAUSE_DISPLACED -> " is displaced";
+            case CAUSE_SUBSTITUTED -> " becomes a learner";
+            default -> " is convicted";
+          };
       events.add(
           prefix + "the replica on " + getHostName(removal.getMember().getHost()) + verb + suffix);
     }

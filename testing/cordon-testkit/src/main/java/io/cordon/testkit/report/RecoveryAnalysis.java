@@ -78,7 +78,10 @@ public final class RecoveryAnalysis {
       Deque<Conviction> vacancies =
           vacanciesByShard.computeIfAbsent(view.getShard(), _ -> new ArrayDeque<>());
       for (Removal removal : record.getViewChange().getRemovalsList()) {
-        if (!PLANNED_CAUSES.contains(removal.getCause())) {
+        // A substitution is no conviction, but it recovers from a fault that explains it.
+        if (!PLANNED_CAUSES.contains(removal.getCause())
+            && (removal.getCause() != Cause.CAUSE_SUBSTITUTED
+                || findFault(removal, timeMs) != null)) {
           vacancies.addLast(
               new Conviction(Views.getObjects(view), timeMs, findFault(removal, timeMs)));
           convictions.add(vacancies.getLast());

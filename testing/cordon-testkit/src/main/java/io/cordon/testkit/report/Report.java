@@ -36,6 +36,7 @@ public record Report(
       SortedSet<Integer> capturedObjects,
       SortedSet<String> correctPurgatoryHosts,
       List<Sanction> correctHostSanctions,
+      List<Sanction> substitutions,
       List<Split> splits,
       @Nullable RequestWindow beforeFault,
       @Nullable RequestWindow fromFault,

@@ -70,6 +70,7 @@ public final class ReportBuilder {
                 .map(Sanction::host)
                 .collect(Collectors.toCollection(TreeSet::new)),
             sanctions,
+            Sanction.listSubstitutions(history, startMs),
             splits,
             faultNs == null ? null : RequestWindow.summarizePeriod(timed, getStartNs(), faultNs),
             faultNs == null ? null : RequestWindow.summarizePeriod(timed, faultNs, Long.MAX_VALUE),

@@ -12,15 +12,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host's entry into purgatory or, with the first {@code object} of a shard, the conviction of its
- * replica.
+ * A host's entry into purgatory or, with the first {@code object} of a shard, the conviction or
+ * substitution of its replica.
  */
 public record Sanction(long atMs, String host, @Nullable Integer object, String cause) {
-  private static final Set<Cause> VOLUNTARY_CAUSES =
-      Set.of(Cause.CAUSE_DISPLACED, Cause.CAUSE_OPERATOR, Cause.CAUSE_RESIGNED);
+  private static final Set<Cause> UNSANCTIONED_CAUSES =
+      Set.of(
+          Cause.CAUSE_SUBSTITUTED,
+          Cause.CAUSE_DISPLACED,
+          Cause.CAUSE_OPERATOR,
+          Cause.CAUSE_RESIGNED);
 
   /**
    * Lists the sanctions of hosts whose domain had had no fault until then, other than a pause.
@@ -51,6 +56,15 @@ public record Sanction(long atMs, String host, @Nullable Integer object, String 
         .toList();
   }
 
+  /** Lists the members, of any domain, that became learners without an offence. */
+  static List<Sanction> listSubstitutions(ManagementHistory history, long startMs) {
+    return history.getRecords().stream()
+        .flatMap(
+            record ->
+                listRemovals(history, record, startMs, Cause.CAUSE_SUBSTITUTED::equals).stream())
+        .toList();
+  }
+
   private static List<Sanction> listSanctions(
       ManagementHistory history, ManagementRecord record, long startMs) {
     long atMs = record.getLogTimeMs() - startMs;
@@ -62,8 +76,17 @@ public record Sanction(long atMs, String host, @Nullable Integer object, String 
             new Sanction(atMs, history.getHostName(host), null, formatCause(change.getCause())));
       }
     }
+    sanctions.addAll(
+        listRemovals(history, record, startMs, cause -> !UNSANCTIONED_CAUSES.contains(cause)));
+    return sanctions;
+  }
+
+  private static List<Sanction> listRemovals(
+      ManagementHistory history, ManagementRecord record, long startMs, Predicate<Cause> filter) {
+    long atMs = record.getLogTimeMs() - startMs;
+    List<Sanction> sanctions = new ArrayList<>();
     for (Removal removal : record.getViewChange().getRemovalsList()) {
-      if (!VOLUNTARY_CAUSES.contains(removal.getCause())) {
+      if (filter.test(removal.getCause())) {
         sanctions.add(
             new Sanction(
                 atMs,

@@ -1,0 +1,190 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Complaint;
+import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Group;
+import io.cordon.protocol.proto.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One shard with 7 members and 21 learners in 40 domains. */
+class SubstitutionTest {
+  private LogDriver driver = LogDriver.startGroupWithLearners(40, 2, 7, 21);
+  private final List<Member> holders = Views.listHolders(getGroup());
+  private final List<Integer> domains = holders.stream().map(Member::getDomain).toList();
+  private final Member member = holders.getFirst();
+  private final int firstRecord = driver.records.size();
+
+  @Test
+  void aPausedDomainsMemberBecomesALearnerAndReturnsWithoutATransferOrAPurgatory() {
+    long reportedHeight = Views.getReportedHeight(getGroup(), member.getReplicaId());
+    driver.silentDomains.add(member.getDomain());
+
+    driver.runUntil(() -> !isMember(member), 1_500);
+
+    assertThat(driver.getMemberDomains(0)).containsExactlyElementsOf(domains.subList(1, 8));
+    assertThat(Views.countCompleteCopies(getGroup())).isEqualTo(28);
+    assertThat(Views.getReportedHeight(getGroup(), member.getReplicaId()))
+        .isEqualTo(reportedHeight)
+        .isPositive();
+    driver.runFor(900);
+    driver.silentDomains.clear();
+    assertThat(driver.runUntil(() -> isMember(member), 10_000)).isGreaterThan(9_000);
+    assertThat(listHolderIds())
+        .containsExactlyInAnyOrderElementsOf(holders.stream().map(Member::getReplicaId).toList());
+    assertThat(driver.getRemovalCauses())
+        .containsExactly(Cause.CAUSE_SUBSTITUTED, Cause.CAUSE_DISPLACED);
+    assertThat(driver.records).noneMatch(record -> record.hasPurgatoryChange());
+    assertThat(Placements.listNewCandidates(driver, firstRecord)).isEmpty();
+  }
+
+  @Test
+  void onlyItsOwnDomainCanReportAHostUnresponsiveAndEachReturnTakesTwiceAsLong() {
+    domains.subList(1, 28).forEach(this::reportUnresponsive);
+    driver.runFor(500);
+    assertThat(isMember(member)).isTrue();
+
+    for (long backoffMs : List.of(10_000L, 20_000L, 40_000L)) {
+      reportUnresponsive(member.getDomain());
+      driver.runUntil(() -> !isMember(member), 200);
+      assertThat(driver.runUntil(() -> isMember(member), 50_000)).isEqualTo(backoffMs);
+    }
+  }
+
+  @Test
+  void aBlockingMemberIsSubstitutedOnlyByAMajority() {
+    complainAboutBlocking(member, 20);
+    driver.runFor(4_100);
+    driver
+        .getPayload(39)
+        .addComplaintReplicaIds(
+            Complaint.createAboutBlocking(member.getReplicaId()).encodeComplaint());
+    driver.applyCommit();
+    assertThat(isMember(member)).isTrue();
+
+    complainAboutBlocking(member, 20);
+    driver.applyCommit();
+
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_SUBSTITUTED);
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+  }
+
+  @Test
+  void hostileDomainsOfTheFirstRanksThatReportAndWithholdBlockEverMoreRarely() {
+    List<Integer> hostileDomains = domains.subList(0, 13);
+    List<Long> outageTimesMs = new ArrayList<>();
+    long startMs = driver.logTimeMs;
+    driver.checksRestore = false;
+    while (driver.logTimeMs < startMs + 1_200_000) {
+      List<Member> hostile =
+          driver.getMembers(0).stream()
+              .filter(other -> hostileDomains.contains(other.getDomain()))
+              .toList();
+      if (hostile.size() > 2) {
+        outageTimesMs.add(driver.logTimeMs - startMs);
+        assertThat(hostile.size() == 3 || outageTimesMs.size() <= 2)
+            .as("they return one at a time")
+            .isTrue();
+        hostile.forEach(other -> complainAboutBlocking(other, 27));
+      }
+      driver.applyCommit();
+    }
+
+    assertThat(outageTimesMs.stream().filter(timeMs -> timeMs < 40_000)).hasSize(2);
+    assertThat(outageTimesMs.stream().filter(timeMs -> timeMs > 600_000))
+        .hasSizeLessThanOrEqualTo(5);
+    assertThat(Placements.listNewCandidates(driver, firstRecord)).isEmpty();
+    assertThat(Views.countCompleteCopies(getGroup())).isEqualTo(28);
+  }
+
+  @Test
+  void complaintsReturnWithTheMember() {
+    driver.runUntil(() -> driver.clusterState.getActiveTimeMs() % 16_000 < 100, 17_000);
+    driver.addComplaints(member, 20);
+    reportUnresponsive(member.getDomain());
+    driver.runUntil(() -> !isMember(member), 200);
+    driver.runUntil(() -> isMember(member), 11_000);
+
+    driver.getPayload(39).addComplaintReplicaIds(member.getReplicaId());
+    driver.applyCommit();
+
+    assertThat(driver.getPurgatoryHosts()).containsExactly(member.getHost());
+  }
+
+  @Test
+  void aMemberInPurgatoryIsRemovedAndNotDemoted() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(2, 5));
+    driver.orderBatch(0);
+    driver.orderBatch(1);
+    driver.runFor(5_000);
+    Member shared =
+        driver.getMembers(0).stream()
+            .filter(other -> driver.getMemberDomains(1).contains(other.getDomain()))
+            .findFirst()
+            .orElseThrow();
+    Member other = Views.findByHost(driver.getMembers(1), shared.getHost());
+    driver.addComplaints(shared, 7);
+    driver.applyCommit();
+    assertThat(driver.getPurgatoryHosts()).containsExactly(shared.getHost());
+    assertThat(driver.getMembers(1)).contains(other);
+
+    complainAboutBlocking(other, 7);
+    driver.applyCommit();
+
+    assertThat(driver.getMembers(1)).hasSize(5);
+    assertThat(driver.clusterState.getPlacedShards(shared.getHost()).cardinality()).isZero();
+  }
+
+  @Test
+  void aVacancyTakesTheLearnerWhoseBackoffEndsFirstIfNoOtherIsLeft() {
+    driver = LogDriver.startGroupWithLearners(7, 1, 5, 2);
+    List<Member> members = driver.getMembers(0);
+    complainAboutBlocking(members.get(0), 7);
+    driver.applyCommit();
+    driver.silentDomains.add(members.get(1).getDomain());
+    driver.runFor(2_000);
+    driver.silentDomains.clear();
+    driver.runFor(500);
+
+    driver
+        .getPayload(members.get(2).getDomain())
+        .addResignedReplicaIds(members.get(2).getReplicaId());
+    driver.applyCommit();
+
+    assertThat(driver.getMembers(0)).hasSize(5);
+    assertThat(isMember(members.get(1))).isTrue();
+    assertThat(isMember(members.get(0))).isFalse();
+  }
+
+  private void reportUnresponsive(int domain) {
+    driver
+        .getPayload(domain)
+        .addHostReportsBuilder()
+        .setHost(member.getHost())
+        .setUnresponsive(true);
+  }
+
+  private void complainAboutBlocking(Member accused, int domainCount) {
+    long complaint = Complaint.createAboutBlocking(accused.getReplicaId()).encodeComplaint();
+    IntStream.range(0, domainCount)
+        .forEach(domain -> driver.getPayload(domain).addComplaintReplicaIds(complaint));
+  }
+
+  private boolean isMember(Member replica) {
+    return Views.hasMember(getGroup().getView(), replica.getHost(), replica.getReplicaId());
+  }
+
+  private List<Long> listHolderIds() {
+    return Views.listHolders(getGroup()).stream().map(Member::getReplicaId).toList();
+  }
+
+  private Group getGroup() {
+    return driver.clusterState.getGroup(0);
+  }
+}
