@@ -260,6 +260,8 @@ class OperationsIT {
         rotateHostKey(host);
       }
     }
+    assertThat(runCommand("events --genesis %s", cluster.genesis).assertExitCode(0).output())
+        .containsPattern("exclusion domain=d0 .* host=d0-0 evidence=");
     Path record = directory.resolve("d0.record");
     runCommand("evidence export --genesis %s --domain d0 --output %s", cluster.genesis, record)
         .assertExitCode(0);
