@@ -31,3 +31,11 @@ stored cluster state at a split. No test reaches that window.
 
 **Tests.** `ShardRestoreIT`. `ChangefeedIT` and `IndexAndArchiveIT` split their shard, and `BackupIT` and
 `bin/upgrade-trial` restore into shards.
+
+## A test that depended on its random numbers
+
+`ChangeFeedTest.forgersInAllTolerableDomainsLeaveTheLagUnderTwoSeconds` failed in two ways as other changes moved the
+simulator's random numbers. First, its readers chose a forger only five times, and it requires six. Then the lag was 2,401 ms. A
+trace showed that the reader had every block within 20 ms of its head, while the test's consumer, which commits with a probability of
+one tenth in each tick, had taken no page for 1.75 s. The test now commits before it measures, allows 1,500 ms in place of
+2,000, and continues until six replies have been forged.

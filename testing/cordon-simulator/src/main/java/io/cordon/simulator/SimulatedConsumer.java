@@ -18,6 +18,7 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.simulator.checks.FeedChecker;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +116,15 @@ final class SimulatedConsumer implements FeedEnvironment {
       return;
     }
     reader.advanceReaders();
-    if (getRandom().nextInt(10) != 0) {
-      return;
+    if (getRandom().nextInt(10) == 0) {
+      commitPage();
     }
+  }
+
+  /** Commits what the reader has verified. Its own commits can be seconds apart. */
+  void commitPage() {
     try {
-      FeedPage page = reader.takePage();
+      FeedPage page = Objects.requireNonNull(reader).takePage();
       page.ranges().forEach(checker::checkRange);
       cursor = page.cursor();
     } catch (FeedException e) {

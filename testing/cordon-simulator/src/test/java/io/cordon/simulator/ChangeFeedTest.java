@@ -52,21 +52,22 @@ class ChangeFeedTest {
           simulation.waitUntilServing("the compromise", /* outage= */ false);
           simulation.workload.startLoad(50);
           SimulatedConsumer consumer = feed.createConsumer();
-          for (int tick = 0; tick < 100; tick++) {
+          // A reader chooses its hosts at random, so the run lasts until forgers have been chosen.
+          for (int tick = 0; tick < 100 || (tick < 400 && countForgedReplies() <= 5); tick++) {
             // A new reader has yet to learn which hosts to avoid.
             if (tick % 12 == 0) {
               consumer.restartReader(FeedOptions.FOLLOW);
             }
             simulation.runForMs(250);
             if (tick % 12 > 6) {
+              consumer.commitPage();
               assertThat(simulation.getClusterState().getLogTimeMs() - consumer.getWatermarkMs())
-                  .isLessThan(2_000);
+                  .isLessThan(1_500);
             }
           }
           stopLoad();
           feed.readAllChanges(consumer);
-          assertThat(simulation.attackCounters.getCounts().get("forge-changes.replies_altered"))
-              .isGreaterThan(5);
+          assertThat(countForgedReplies()).isGreaterThan(5);
         });
   }
 
@@ -454,6 +455,10 @@ class ChangeFeedTest {
   private void stopLoad() {
     simulation.workload.stopLoad();
     simulation.runForMs(Workload.MAX_RESUBMISSION_DELAY_MS / 2);
+  }
+
+  private long countForgedReplies() {
+    return simulation.attackCounters.getCounts().getOrDefault("forge-changes.replies_altered", 0L);
   }
 
   private void runScript(int domainCount, Runnable script) {
