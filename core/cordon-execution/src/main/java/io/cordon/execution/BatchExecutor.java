@@ -259,6 +259,9 @@ public final class BatchExecutor {
       call.describeFailure().ifPresent(failures::add);
       if (object.recorder() instanceof ChangeRecorder recorder) {
         recorder.recordCall(request, caller, result, call);
+        if (entry.getRecordsResults()) {
+          recorder.recordResult(request, result, call);
+        }
       }
       return result;
     }

@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
+import io.cordon.protocol.proto.RetainedResult;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class ChangeRecorder {
   private static final int MAX_HEAD_BYTES = 512;
 
+  /** Longer results are those of reads, with which small requests could evict the history. */
+  private static final int MAX_RETAINED_PAYLOAD_BYTES = 128;
+
   private final BatchState state;
   private final int object;
   private final ChangeHead startHead;
   private final boolean headStored;
   private final long usedUnits;
   private final List<Change> changes = new ArrayList<>();
+  private final List<RetainedResult> retainedResults = new ArrayList<>();
   private final List<Map.Entry<KeyHash, Entry>> writes = new ArrayList<>();
 
   ChangeRecorder(BatchState state, ByteString clusterId, int object) {
@@ -59,7 +64,7 @@ final class ChangeRecorder {
 
   /** Records the request if its {@code call} has succeeded and written. */
   void recordCall(Request request, Client caller, Result.Builder result, ServiceCall call) {
-    if (result.getStatus() != ResultStatus.RESULT_STATUS_EXECUTED || call.getWrites().isEmpty()) {
+    if (!isChange(result, call)) {
       return;
     }
     changes.add(
@@ -72,9 +77,33 @@ final class ChangeRecorder {
     call.getWrites().forEach((key, entry) -> writes.add(Map.entry(key, entry)));
   }
 
-  /** Stores the new head, and returns the batch's block if it has a change. */
+  /** Records the result of a request with an idempotency key, unless it is a change. */
+  void recordResult(Request request, Result.Builder result, ServiceCall call) {
+    if (request.getRetentionMs() != 0
+        && !isChange(result, call)
+        && result.getPayload().size() <= MAX_RETAINED_PAYLOAD_BYTES) {
+      Entry stored = BatchExecutor.createStoredResult(request, result.clone());
+      addResult(
+          RetainedResult.newBuilder()
+              .setClient(request.getClient())
+              .setRequestId(request.getRequestId())
+              .setStoredResult(ByteString.copyFrom(stored.value()))
+              .setExpiryMs(stored.expiresAtMs())
+              .build());
+    }
+  }
+
+  void addResult(RetainedResult result) {
+    retainedResults.add(result);
+  }
+
+  private static boolean isChange(Result.Builder result, ServiceCall call) {
+    return result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED && !call.getWrites().isEmpty();
+  }
+
+  /** Stores the new head, and returns the batch's block if it has a change or a result. */
   @Nullable EncodedBlock finishBlock(OrderEntry entry, ServiceVersion service, long horizonMs) {
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && retainedResults.isEmpty()) {
       if (!headStored) {
         // The batch changes the root, from which the origin derives.
         storeHead(startHead);
@@ -86,6 +115,7 @@ final class ChangeRecorder {
             .setObject(object)
             .setHeight(entry.getHeight())
             .addAllChanges(changes)
+            .addAllRetainedResults(retainedResults)
             .setService(service)
             .setHorizonMs(horizonMs)
             .setWritesDigest(hashWrites())

@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
+import io.cordon.protocol.proto.RetainedResult;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class ChangeReplayer {
           block.getSequence(), block.getHeight(), object, getHead().getSequence());
     }
     pending.mergeOverlay(attempt.overlay());
-    pendingCount += block.getChangesCount();
+    pendingCount += block.getChangesCount() + block.getRetainedResultsCount();
     if (pendingCount >= CHANGES_PER_COMMIT) {
       commitState();
     }
@@ -138,6 +139,14 @@ public final class ChangeReplayer {
       if (storedResult.isVisible(endTimeMs)) {
         overlay.putEntry(
             KeyHash.hashRequestKey(request.getClient(), request.getRequestId()), storedResult);
+      }
+    }
+    for (RetainedResult retained : block.getRetainedResultsList()) {
+      recorder.addResult(retained);
+      Entry stored = new Entry(retained.getStoredResult().toByteArray(), retained.getExpiryMs());
+      if (stored.isVisible(endTimeMs)) {
+        overlay.putEntry(
+            KeyHash.hashRequestKey(retained.getClient(), retained.getRequestId()), stored);
       }
     }
     return new Attempt(

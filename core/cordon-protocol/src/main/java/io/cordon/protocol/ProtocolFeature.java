@@ -122,6 +122,9 @@ public enum ProtocolFeature {
    */
   REPAIR_BY_NEED(6),
 
+  /** Change blocks list the results of idempotent requests that wrote nothing. */
+  RETAINED_RESULTS(6),
+
   /** A bundled vote counts only while its host has exactly the replica ids that cast it. */
   BOUND_BUNDLE_VOTES(6),
 

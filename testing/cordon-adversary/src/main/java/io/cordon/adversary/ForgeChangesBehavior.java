@@ -73,6 +73,9 @@ final class ForgeChangesBehavior implements Behavior {
     int index = attack.getRandom().nextInt(blocks.size());
     ChangeBlock.Builder block =
         Messages.parseTrusted(ChangeBlock.parser(), blocks.get(index)).toBuilder();
+    if (block.getChangesCount() == 0) {
+      block.addChangesBuilder();
+    }
     switch (Forgery.values()[attack.getRandom().nextInt(Forgery.values().length)]) {
       case CHANGE_RESULT -> {
         block.getChangesBuilder(0).setResult(attack.drawBytes(2));

@@ -302,6 +302,7 @@ public final class ArchiveReplay implements RestoreSource {
 
   private void partitionBlock(ChangeBlock block, Path scratchDirectory) throws IOException {
     block.getChangesList().forEach(change -> writerIds.add(change.getRequest().getClient()));
+    block.getRetainedResultsList().forEach(result -> writerIds.add(result.getClient()));
     if (block.getLogTimeMs() > untilMs.orElse(Long.MAX_VALUE)) {
       if (block.getLogTimeMs() < nextBlockService.getLogTimeMs()) {
         nextBlockService =
@@ -351,7 +352,7 @@ public final class ArchiveReplay implements RestoreSource {
                 version -> CertifiedSnapshot.loadService(version, catalog).getService()),
             catalog);
         height = block.getHeight();
-        pendingCount += block.getChangesCount();
+        pendingCount += block.getChangesCount() + block.getRetainedResultsCount();
         if (pendingCount >= CHANGES_PER_COMMIT) {
           pendingCount = 0;
           replayer =

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.api.ObjectRouter;
 import io.cordon.backup.proto.ArchiveManifest;
 import io.cordon.execution.ServiceEntries;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.GnuPg;
 import io.cordon.fixtures.ReservedPorts;
 import io.cordon.manager.StateFile;
@@ -248,9 +247,6 @@ class ArchiveConfigurationIT {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A request that writes nothing is in no change block, so its result is not archived",
-      messagePattern = "(?s).*repeat of a denied claim.*APPROVED.*")
   void aDeniedClaimKeepsItsIdempotencyKeyAfterARestore() throws IOException {
     String request = "request --key @cluster/clients/client-0000.key ";
     String claim =

@@ -10,7 +10,11 @@ import java.util.List;
  * @param cursor the position after all of them
  */
 public record FeedPage(List<ChangeRange> ranges, FeedCursor cursor) {
+  /** Omits the blocks without a change, which only an archive needs. */
   public List<ChangeBlock> listBlocks() {
-    return ranges.stream().flatMap(range -> range.blocks().stream()).toList();
+    return ranges.stream()
+        .flatMap(range -> range.blocks().stream())
+        .filter(block -> block.getChangesCount() > 0)
+        .toList();
   }
 }

@@ -459,6 +459,7 @@ public final class Ordering {
     entry
         .setView(group.getViewNumber())
         .setRecordsChanges(state.isEnabled(ProtocolFeature.CHANGE_CHAINS))
+        .setRecordsResults(state.isEnabled(ProtocolFeature.RETAINED_RESULTS))
         .setIsolatesRequests(
             state.isEnabled(ProtocolFeature.REQUEST_ISOLATION) && state.configs.hasOlderJar())
         .setLogTimeMs(state.getLogTimeMs())

@@ -31,6 +31,7 @@ public final class OrderChain {
   private static final int RANGE_FLAG = 8;
   private static final int RECORDS_CHANGES_FLAG = 16;
   private static final int ISOLATES_REQUESTS_FLAG = 32;
+  private static final int RECORDS_RESULTS_FLAG = 64;
 
   // The fields of a row, whose digest is that of the batch.
   private static final int VOTER_MASK = 0;
@@ -147,6 +148,7 @@ public final class OrderChain {
         (linked.getAbandonsRange() ? RANGE_FLAG : 0)
             | (linked.getCheckpoint() ? CHECKPOINT_FLAG : 0)
             | (linked.getRecordsChanges() ? RECORDS_CHANGES_FLAG : 0)
+            | (linked.getRecordsResults() ? RECORDS_RESULTS_FLAG : 0)
             | (linked.getIsolatesRequests() ? ISOLATES_REQUESTS_FLAG : 0)
             | (linked.getAuthenticated() ? AUTHENTICATED_FLAG : 0));
     rows.setField(row, BATCH_KIB, linked.getBatchKib());
@@ -276,6 +278,7 @@ public final class OrderChain {
         .setAbandonedHeight(table.getField(row, ABANDONED_HEIGHT))
         .setAbandonsRange((flags & RANGE_FLAG) != 0)
         .setRecordsChanges((flags & RECORDS_CHANGES_FLAG) != 0)
+        .setRecordsResults((flags & RECORDS_RESULTS_FLAG) != 0)
         .setIsolatesRequests((flags & ISOLATES_REQUESTS_FLAG) != 0)
         .setAuthenticated((flags & AUTHENTICATED_FLAG) != 0)
         .setCheckpoint((flags & CHECKPOINT_FLAG) != 0);
