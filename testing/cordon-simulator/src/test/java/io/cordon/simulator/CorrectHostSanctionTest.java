@@ -151,13 +151,21 @@ class CorrectHostSanctionTest {
     assertNoDisplacement(script.simulation);
   }
 
-  /** Three correct hosts share six groups with four hostile members. */
-  @ParameterizedTest
-  @ValueSource(ints = {Attack.DEFAULT_LEARNERS, Attack.NO_LEARNERS})
+  @Test
+  void feignedGapsSanctionNoCorrectMemberOfAGroupWithLearners() {
+    assertFeignedGapsSanctionNobody(Attack.DEFAULT_LEARNERS);
+  }
+
+  @Test
   @ExpectedFailure(
       reason = "The load of feigned gaps counts as the lateness of the voters that serve them",
       messagePattern = DISPLACEMENT_PATTERN)
-  void feignedGapsCauseNeitherPurgatoryNorDisplacement(int copyCount) {
+  void feignedGapsCauseNeitherPurgatoryNorDisplacement() {
+    assertFeignedGapsSanctionNobody(Attack.NO_LEARNERS);
+  }
+
+  /** Three correct hosts share six groups with four hostile members. */
+  private static void assertFeignedGapsSanctionNobody(int copyCount) {
     List<Integer> ranking = List.of(0, 1, 2, 3, 4, 5, 6);
     Simulation simulation =
         StagedAttack.createSimulation(
