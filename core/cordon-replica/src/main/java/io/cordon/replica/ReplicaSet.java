@@ -217,12 +217,7 @@ final class ReplicaSet {
       memoryReport =
           MemoryReport.newBuilder()
               .setHost(context.localHost)
-              .setCopyLimit(
-                  listCopies().stream()
-                      .filter(RetirementPolicy::isActive)
-                      .mapToInt(
-                          copy -> Views.getObjects(copy.role.getGroup().getView()).getObjectCount())
-                      .sum())
+              .setCopyLimit(RetirementPolicy.countActiveObjects(listCopies()))
               .build();
       context.outbox.getPayload().addMemoryReports(memoryReport);
       if (RetirementPolicy.isDeletable(excess)) {

@@ -223,6 +223,13 @@ final class RetirementPolicy {
         .orElse(null);
   }
 
+  static int countActiveObjects(List<Replica> copies) {
+    return copies.stream()
+        .filter(RetirementPolicy::isActive)
+        .mapToInt(copy -> Views.getObjects(copy.role.getGroup().getView()).getObjectCount())
+        .sum();
+  }
+
   static long countActiveBytes(List<Replica> copies) {
     return copies.stream()
         .filter(RetirementPolicy::isActive)
