@@ -125,6 +125,7 @@ Each entry records one decision or check, with its options and measurements as t
 
 - [The simulator](simulator.md)
 - [CPU time in the simulator](simulator-cpu-model.md)
+- [Checking splits in the simulator](simulating-splits.md)
 - [Attacks and what they broke](adversary.md)
 - [Attacks on learners, in the simulator](learner-attacks.md)
 - [Checking histories with unknown outcomes](history-checker.md)

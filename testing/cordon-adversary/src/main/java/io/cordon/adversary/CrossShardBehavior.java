@@ -1,7 +1,6 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Member;
@@ -33,7 +32,7 @@ final class CrossShardBehavior implements Behavior {
   @Override
   public void receiveFromClient(
       ClientConnection connection, ByteString message, Consumer<ByteString> next) {
-    ClientMessage call = Messages.parseTrusted(ClientMessage.parser(), message);
+    ClientMessage call = Frames.parseOrDefault(ClientMessage.getDefaultInstance(), message);
     if (call.hasRequest()) {
       clientRequests.addLast(call.getRequest());
       if (clientRequests.size() > MAX_REQUEST_COUNT) {

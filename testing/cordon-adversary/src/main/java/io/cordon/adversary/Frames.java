@@ -1,8 +1,10 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.EncodedBlock;
+import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Payload;
@@ -20,6 +22,16 @@ final class Frames {
 
   static ReplicaMessage parseReplicaMessage(ByteString message) {
     return Messages.parseTrusted(ReplicaMessage.parser(), message);
+  }
+
+  /** Returns {@code defaultInstance} for a malformed frame, which a fuzzer can send. */
+  @SuppressWarnings("unchecked") // A message's parser returns that message's type.
+  static <T extends Message> T parseOrDefault(T defaultInstance, ByteString message) {
+    try {
+      return (T) Messages.parseMessage(defaultInstance.getParserForType(), message);
+    } catch (InvalidMessageException _) {
+      return defaultInstance;
+    }
   }
 
   static ProbeMessage parseProbeMessage(ByteString message) {

@@ -98,7 +98,7 @@ final class Observations implements Behavior {
         update.getGroupsList().forEach(this::recordUpdate);
       }
     } else if (channel == Channel.REPLICA) {
-      ReplicaMessage decoded = Frames.parseReplicaMessage(message);
+      ReplicaMessage decoded = Frames.parseOrDefault(ReplicaMessage.getDefaultInstance(), message);
       decoded.getBatchesList().forEach(batch -> recordBatch(host, batch));
       if (!coalition.containsHost(host)) {
         decoded.getHeadersList().forEach(header -> appendItem(correctHeaders, header));

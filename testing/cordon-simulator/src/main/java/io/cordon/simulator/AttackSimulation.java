@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.View;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.faults.RandomChoices;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ public final class AttackSimulation {
   private final Attack attack;
   private final Scenario scenario;
   final Simulation simulation;
+  private final BitSet interruptedDomains = new BitSet();
   private long attackStartMs;
 
   public AttackSimulation(Attack attack, TraceOptions traceOptions) {
@@ -138,6 +140,7 @@ public final class AttackSimulation {
       }
       for (SimulatedHost host : targets) {
         if (attack.conditions().interruption() == Attack.Interruption.RESTART) {
+          interruptedDomains.set(host.getDomain());
           scheduler.scheduleMs(delayMs, host::restart);
         } else {
           schedulePause(host, delayMs);
@@ -147,6 +150,7 @@ public final class AttackSimulation {
   }
 
   private void schedulePause(SimulatedHost host, long delayMs) {
+    interruptedDomains.set(host.getDomain());
     simulation.cluster.getScheduler().scheduleMs(delayMs, host::pause);
     simulation.cluster.getScheduler().scheduleMs(delayMs + PAUSE_MS, host::resume);
   }
@@ -172,7 +176,10 @@ public final class AttackSimulation {
     }
   }
 
-  /** Placement is steered if a correct member of one of the first n domains ever leaves. */
+  /**
+   * Placement is steered if a correct member of one of the first n domains ever leaves. Only a
+   * domain that the run has interrupted may be substituted.
+   */
   private void checkRemovals() {
     for (ManagementRecord record : simulation.monitor.getLog().getRecords()) {
       View view = record.getViewChange().getView();
@@ -182,6 +189,7 @@ public final class AttackSimulation {
             simulation.monitor.getRecoveryChecker().computeRanking(view.getShard()).indexOf(domain);
         Invariant.NO_CORRECT_MEMBER_REMOVED.checkCondition(
             isHostile(domain)
+                || (removal.getCause() == Cause.CAUSE_SUBSTITUTED && interruptedDomains.get(domain))
                 || (removal.getCause() == Cause.CAUSE_DISPLACED && rank >= view.getReplicaCount())
                 || (removal.getCause() == Cause.CAUSE_CHECKPOINT_VOIDED
                     && listCapturedShards().contains(view.getShard())),

@@ -299,7 +299,7 @@ public final class Simulation {
   void waitForSplits() {
     waitUntilResolved(
         Invariant.SPLITS_FINISH,
-        monitor.getSplitChecker()::findProblem,
+        () -> monitor.getSplitChecker().findProblem(monitor.getRecoveryChecker()::hasSpareDomain),
         2 * PROGRESS_TIMEOUT_MS,
         "the end of all faults");
   }

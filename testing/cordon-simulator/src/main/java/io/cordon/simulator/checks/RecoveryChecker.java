@@ -235,6 +235,10 @@ public final class RecoveryChecker {
         >= Quorums.getGroupQuorum(view.getReplicaCount());
   }
 
+  public boolean hasSpareDomain(int shard) {
+    return countSpareDomains(state.getGroup(shard).getView(), _ -> true) > 0;
+  }
+
   public List<Integer> computeRanking(int shard) {
     return placement.computeRanking(
         lineage.getInitialAncestor(shard), state.getRoster().getDomainCount());

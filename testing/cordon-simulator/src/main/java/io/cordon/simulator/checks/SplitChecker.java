@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +62,11 @@ public final class SplitChecker implements ReferenceLog.Listener {
     checkOwners();
   }
 
-  /** Returns null if every split and group size that an applied change requested is in effect. */
-  public @Nullable String findProblem() {
+  /**
+   * Returns null if every split and group size that an applied change requested is in effect. Only
+   * a shard for which {@code hasSpareDomain} holds must grow.
+   */
+  public @Nullable String findProblem(IntPredicate hasSpareDomain) {
     if (state.getGlobalState().getSplitRequestsCount() > 0) {
       return "a split of objects %s is pending"
           .formatted(state.getGlobalState().getSplitRequests(0).getObjectRangesList());
@@ -71,7 +75,7 @@ public final class SplitChecker implements ReferenceLog.Listener {
       int shard = lineage.getOwner(object);
       int replicaCount = state.getGroup(shard).getView().getReplicaCount();
       if (replicaCount > requestedReplicaCounts[object]
-          || replicaCount < minReplicaCounts[object]) {
+          || (replicaCount < minReplicaCounts[object] && hasSpareDomain.test(shard))) {
         return "object %d has the group size %d, expected %d"
             .formatted(object, replicaCount, requestedReplicaCounts[object]);
       }
