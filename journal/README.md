@@ -63,6 +63,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [States on disk](page-store.md)
 - [Copies in the page store](stored-copies.md)
 - [The CPU cost of a copy on disk](copy-cost.md)
+- [The state of a shard](shard-state.md)
+- [A cheaper copy](cheap-copy.md)
 - [The fixed cost of a batch and of a copy](batch-cost.md)
 - [Storing object state](state-storage.md)
 - [The write-ahead log](write-ahead-log.md)
