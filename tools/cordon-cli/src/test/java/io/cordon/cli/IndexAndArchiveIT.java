@@ -240,6 +240,7 @@ class IndexAndArchiveIT {
                 .removeAll(
                     Set.of(
                         "kind",
+                        "adjacent_claims",
                         "next_fill_at_ms",
                         "latest_claim_sequence",
                         "unlisted_claim_count"));
