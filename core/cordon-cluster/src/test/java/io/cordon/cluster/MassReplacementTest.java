@@ -60,8 +60,9 @@ class MassReplacementTest {
   @EnumSource
   void withDefaultLearnersACorrectQuorumNeedsNoTransfer(Attack selected) {
     transferMs = 100_000;
+    boolean isSilent = selected == Attack.SILENT;
     assertThat(measureQuorumRecoveryMs(configureDefaultLearners(), selected))
-        .isBetween(COMPLAINT_DELAY_MS - 100, 15_000L);
+        .isBetween(isSilent ? 900 : COMPLAINT_DELAY_MS - 100, isSilent ? 1_500L : 15_000L);
   }
 
   private static TestCluster.Builder configureOneLearner() {
