@@ -138,6 +138,40 @@ class SplitTest {
     }
   }
 
+  /** The drained member's replacement joins in the commit of the split. */
+  @Test
+  void aDomainWithAMemberAndACompleteLearnerGivesTheChildOneCandidate() {
+    driver = createDriver(/* domainCount= */ 4, /* hostsPerDomain= */ 2, /* objectCount= */ 8);
+    driver.stallingDomains.addAll(driver.getMemberDomains(0));
+    Member drained = driver.getMembers(0).getFirst();
+    requestDrain(drained, /* draining= */ true);
+    driver.runUntil(() -> getGroup(0).getCandidatesCount() > 0, 1_000);
+    assertThat(getGroup(0).getCandidates(0).getDomain()).isEqualTo(drained.getDomain());
+    applyChange(splitObject(2));
+    assertThat(listObjectSets()).hasSize(2);
+
+    driver.stallingDomains.clear();
+    finishSplits();
+    driver.runFor(2_000);
+    assertThat(listHosts(driver.getMembers(2))).hasSize(4).doesNotContain(drained.getHost());
+  }
+
+  @Test
+  void aSplitWaitsWhileTooFewHostsCanTakeTheChild() {
+    driver = createDriver(/* domainCount= */ 4, /* hostsPerDomain= */ 1, /* objectCount= */ 8);
+    List<Member> drained = driver.getMembers(0).subList(0, 2);
+    drained.forEach(member -> requestDrain(member, /* draining= */ true));
+    driver.applyCommit();
+    applyChange(splitObject(2));
+    driver.runFor(10_000);
+    assertThat(driver.clusterState.listGroups())
+        .allMatch(group -> Views.hasQuorum(group.getView()));
+
+    requestDrain(drained.getFirst(), /* draining= */ false);
+    finishSplits();
+    assertThat(listObjectSets()).containsExactly("0-1,3", "4-7", "2");
+  }
+
   @Test
   void aSizeAboveTheNumberOfDomainsIsRefusedAlthoughTheShardHasIt() {
     applyChange(setReplicas(0, 7), setReplicas(1, 7), setReplicas(2, 7), setReplicas(3, 7));
@@ -195,10 +229,14 @@ class SplitTest {
   }
 
   private static LogDriver createDriver(int objectCount) {
+    return createDriver(/* domainCount= */ 7, /* hostsPerDomain= */ 2, objectCount);
+  }
+
+  private static LogDriver createDriver(int domainCount, int hostsPerDomain, int objectCount) {
     LogDriver driver =
         new LogDriver(
             TestCluster.newBuilder()
-                .setDomains(7, 2)
+                .setDomains(domainCount, hostsPerDomain)
                 .setObjects(objectCount, 4)
                 .setShardCount(2)
                 .setCapacity(objectCount));
@@ -206,6 +244,14 @@ class SplitTest {
     driver.orderBatch(0);
     driver.runFor(3_000);
     return driver;
+  }
+
+  private void requestDrain(Member member, boolean draining) {
+    driver
+        .getPayload(member.getDomain())
+        .addDrainRequestsBuilder()
+        .setHost(member.getHost())
+        .setDraining(draining);
   }
 
   private void finishSplits() {

@@ -18,7 +18,9 @@ import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.ShardSplit;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.ViewChange;
-import java.util.List;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -57,11 +59,10 @@ final class ChildShards {
     state.changes.markViewChanged(parent);
     state.changes.markPlacementChanged(child);
     for (Member holder : listHolders(parent)) {
-      HostRecord.Builder host = state.hosts.get(holder.getHost());
       Member source =
-          host.hasPurgatory() || host.getDown()
-              ? holder
-              : viewChanges.addCandidate(child, holder.getHost()).getMember();
+          canTakeCandidate(holder)
+              ? viewChanges.addCandidate(child, holder.getHost()).getMember()
+              : holder;
       // Former holders are sources until the child has settled a later checkpoint.
       child.formerLearners.add(
           FormerLearner.newBuilder().setMember(source).setHeight(height).build());
@@ -69,13 +70,31 @@ final class ChildShards {
     return child;
   }
 
-  private static List<Member> listHolders(GroupState group) {
-    return Stream.concat(
+  /** Returns the number of candidates that a child of {@code parent} would start with. */
+  long countCandidates(GroupState parent) {
+    return listHolders(parent).stream().filter(this::canTakeCandidate).count();
+  }
+
+  private boolean canTakeCandidate(Member holder) {
+    HostRecord.Builder host = state.hosts.get(holder.getHost());
+    return !host.hasPurgatory() && !host.getDown() && !host.getDraining();
+  }
+
+  /** Returns one holder of each domain. A leaving member's replacement can be in its domain. */
+  private Collection<Member> listHolders(GroupState group) {
+    Map<Integer, Member> holdersByDomain = new LinkedHashMap<>();
+    Stream.concat(
             group.members.stream().map(member -> member.member),
             group.candidates.stream()
                 .filter(Candidates::hasCurrentCopy)
                 .map(CandidateRecord.Builder::getMember))
-        .toList();
+        .forEach(
+            holder ->
+                holdersByDomain.merge(
+                    holder.getDomain(),
+                    holder,
+                    (member, learner) -> canTakeCandidate(member) ? member : learner));
+    return holdersByDomain.values();
   }
 
   private GroupRecord createRecord(GroupState parent, ObjectSet movedObjects) {

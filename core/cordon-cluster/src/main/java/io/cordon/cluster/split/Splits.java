@@ -91,6 +91,8 @@ final class Splits {
 
   private boolean isSteady(GroupState group) {
     return group.hasQuorum()
+        && childShards.countCandidates(group)
+            >= Math.max(group.getQuorum(), state.getRequiredHolderCount(group))
         && !group.placement.getLacksHolders()
         && !state.isFrozen(group)
         && !state.progress.getTimeUnconfirmed()
