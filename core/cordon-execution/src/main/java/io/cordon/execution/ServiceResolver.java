@@ -61,4 +61,9 @@ public interface ServiceResolver {
   default List<ByteString> listJarDigests() {
     return List.of();
   }
+
+  /** Returns the values of a version's {@code jdk_digests} on which this host can run a jar. */
+  default List<ByteString> listJdkDigests() {
+    return List.of();
+  }
 }

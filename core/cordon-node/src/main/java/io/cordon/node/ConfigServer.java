@@ -99,7 +99,7 @@ final class ConfigServer {
       }
       // An entry can precede or follow a change that has the same log time.
       if (record.getLogTimeMs() == request.logTimeMs()
-          && record.hasOperatorChange()
+          && (record.hasOperatorChange() || record.hasContainmentUpgrade())
           && tryAnswerRequest(request)) {
         return true;
       }

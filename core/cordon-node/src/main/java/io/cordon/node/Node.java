@@ -246,6 +246,7 @@ public final class Node implements EventHandler {
             .setHeapUsedPercent(context.environment().getHeapUsedPercent())
             .setStateCapacityBytes(context.environment().getStateCapacityBytes())
             .addAllServiceJarDigests(services.listJarDigests())
+            .addAllJdkDigests(services.listJdkDigests())
             .addAllReplicas(replicaStatuses);
     standby.addStatus(status);
     return status.build();

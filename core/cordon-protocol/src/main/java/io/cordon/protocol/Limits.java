@@ -16,6 +16,14 @@ public final class Limits {
   /** The only protocol version under which this build connects and serves. */
   public static final int MAX_PROTOCOL_VERSION = 6;
 
+  /**
+   * The {@code containment_version} of a jar's new heights. The log's rules read it, so a later
+   * value needs a {@link ProtocolFeature}.
+   */
+  public static final int CONTAINMENT_VERSION = 3;
+
+  public static final int MAX_JDK_DIGESTS = 16;
+
   public static final int MAX_DOMAINS = 128;
 
   public static final int MAX_HOSTS = 4096;

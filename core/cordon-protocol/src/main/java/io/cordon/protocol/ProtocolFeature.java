@@ -131,6 +131,9 @@ public enum ProtocolFeature {
   /** A member that does not answer, or yields to a better rank, becomes a learner under its id. */
   SUBSTITUTION(6),
 
+  /** New heights of a jar run under the current containment version. */
+  CURRENT_CONTAINMENT(6),
+
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

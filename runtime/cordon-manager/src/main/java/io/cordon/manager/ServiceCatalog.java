@@ -55,6 +55,7 @@ public final class ServiceCatalog implements ServiceResolver {
 
   private final @Nullable Path directory;
   private final BooleanSupplier mayBlock;
+  private final JdkCatalog jdks;
   private final ServiceResolver builtInServices = new ClassPathServiceResolver();
   private final Map<ByteString, ServiceJar> jarsByDigest = new ConcurrentHashMap<>();
   private final Map<Path, FileVersion> scannedFiles = new HashMap<>();
@@ -63,13 +64,21 @@ public final class ServiceCatalog implements ServiceResolver {
   private final CallTimeout callTimeout = new CallTimeout(CALL_TIMEOUT);
   private long lastScanNs = System.nanoTime() - SCAN_INTERVAL_NS;
 
-  /** The directory may be null or absent. */
+  /** Creates the catalog of a command. The directory may be null or absent. */
   public ServiceCatalog(@Nullable Path directory) {
-    this(directory, () -> true);
+    this(directory, () -> true, /* signsResults= */ false);
   }
 
-  /** {@code mayBlock} tells whether the calling thread may wait for a service to be loaded. */
+  /**
+   * Creates the catalog of a manager, which runs a jar only on a JDK that its version names. {@code
+   * mayBlock} tells whether the calling thread may wait for a service to be loaded.
+   */
   public ServiceCatalog(@Nullable Path directory, BooleanSupplier mayBlock) {
+    this(directory, mayBlock, /* signsResults= */ true);
+  }
+
+  private ServiceCatalog(@Nullable Path directory, BooleanSupplier mayBlock, boolean signsResults) {
+    jdks = new JdkCatalog(directory, signsResults);
     this.directory = directory;
     this.mayBlock = mayBlock;
   }
@@ -109,6 +118,11 @@ public final class ServiceCatalog implements ServiceResolver {
     return jars.stream().map(ServiceJar::getDigest).toList();
   }
 
+  @Override
+  public List<ByteString> listJdkDigests() {
+    return listJars().isEmpty() ? List.of() : List.copyOf(jdks.listJdks().keySet());
+  }
+
   public Optional<ServiceJar> findJar(ServiceVersion version) {
     return findJarService(version, RuleSet.CURRENT)
         .flatMap(_ -> findJarByDigest(version.getJarDigest()));
@@ -126,7 +140,10 @@ public final class ServiceCatalog implements ServiceResolver {
             jar -> {
               firstJarVersion.compareAndSet(null, version);
               return jar.startServiceLoad(
-                  new ServiceJar.Rules(version.getContainmentVersion(), rules));
+                  new ServiceJar.Rules(
+                      version.getContainmentVersion(),
+                      rules,
+                      jdks.getSelector(version.getJdkDigestsList())));
             });
   }
 

@@ -7,8 +7,10 @@ import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.RuleSet;
 import io.cordon.manager.containment.JarClassLoader;
+import io.cordon.manager.serviceprocess.Jdk;
 import io.cordon.manager.serviceprocess.RemoteService;
 import io.cordon.manager.serviceprocess.ServiceCode;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.files.DurableFiles;
 import io.cordon.protocol.files.FileChecks;
@@ -35,12 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServiceJar {
   /** The newest value of a service version's {@code containment_version}. */
-  public static final int CONTAINMENT_VERSION = 3;
+  public static final int CONTAINMENT_VERSION = Limits.CONTAINMENT_VERSION;
 
   private static final int MAX_BYTES = 128 << 20;
 
   /** Each value has its own class loaders and instances. */
-  record Rules(int containmentVersion, RuleSet ruleSet) {}
+  record Rules(int containmentVersion, RuleSet ruleSet, Jdk.Selector jdkSelector) {}
 
   private final Path file;
   private final ByteString digest;
@@ -59,7 +61,8 @@ public final class ServiceJar {
   /** Reads the jar, and instantiates its codecs and its service under the newest rules. */
   public static ServiceJar readJar(Path file) throws InvalidFileException {
     ServiceJar jar = openJar(file);
-    jar.startServiceLoad(new Rules(CONTAINMENT_VERSION, RuleSet.CURRENT)).awaitResult();
+    jar.startServiceLoad(new Rules(CONTAINMENT_VERSION, RuleSet.CURRENT, Jdk.Selector.INSTALLED))
+        .awaitResult();
     jar.startCodecLoad().awaitResult();
     return jar;
   }
@@ -122,7 +125,9 @@ public final class ServiceJar {
   /** Throws {@link IllegalArgumentException} if the service cannot be instantiated. */
   public Service getService(int containmentVersion) {
     try {
-      return startServiceLoad(new Rules(containmentVersion, RuleSet.CURRENT)).awaitResult();
+      return startServiceLoad(
+              new Rules(containmentVersion, RuleSet.CURRENT, Jdk.Selector.INSTALLED))
+          .awaitResult();
     } catch (InvalidFileException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -156,7 +161,8 @@ public final class ServiceJar {
             entries,
             listProviderNames(Service.class).getFirst(),
             containmentVersion,
-            rules.ruleSet()));
+            rules.ruleSet(),
+            rules.jdkSelector()));
   }
 
   private List<ServiceCodec> createCodecs() throws ReflectiveOperationException {

@@ -1,11 +1,9 @@
 package io.cordon.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.api.Service;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ChildJvms;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.serviceprocess.RemoteService;
@@ -207,22 +205,6 @@ class ServiceHostIndependenceTest {
                 ".*",
                 ServiceJar.CONTAINMENT_VERSION))
         .isEqualTo(evaluateAll(service));
-  }
-
-  @Test
-  @ExpectedFailure(
-      reason = "Nothing binds a service version to the code and the locale data of one JDK build",
-      messagePattern = "(?s)result on another build.*Dezembar")
-  void aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult() throws Exception {
-    Path javaHome = RestrictedJdks.createJdk(directory.resolve("later-jdk"));
-    Path image = javaHome.resolve("lib/modules");
-    String content = Files.readString(image, ISO_8859_1);
-    Files.delete(image);
-    Files.writeString(image, content.replace("Dezember", "Dezembar"), ISO_8859_1);
-
-    assertThat(runOtherHost(javaHome, "month", ServiceJar.CONTAINMENT_VERSION).get("month"))
-        .as("result on another build")
-        .isEqualTo(evaluate(service, "month 1"));
   }
 
   /** The log time is 1 ms. */

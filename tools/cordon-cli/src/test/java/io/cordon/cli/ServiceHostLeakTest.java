@@ -3,7 +3,6 @@ package io.cordon.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.api.Service;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.proto.Result;
 import java.io.IOException;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request must have one result, or one refusal, whatever the host's files and clock are. */
 class ServiceHostLeakTest {
@@ -23,6 +22,15 @@ class ServiceHostLeakTest {
       static long readHost(byte[] name) {
         try {
           if (name.length == 1) return new java.util.Scanner(java.nio.file.Path.of("%s")).nextLong();
+          if (name.length == 5) return new java.util.concurrent.SynchronousQueue<>().poll(500, java.util.concurrent.TimeUnit.NANOSECONDS) == null ? 1 : 0;
+          if (name.length == 9) {
+            long[] callCount = {0};
+            var synchronizer = new java.util.concurrent.locks.AbstractQueuedSynchronizer() {
+              protected boolean tryAcquire(int count) { return ++callCount[0] < 0; }
+            };
+            for (int timeoutNs = 1; timeoutNs < 100_000; timeoutNs *= 2) synchronizer.tryAcquireNanos(1, timeoutNs);
+            return callCount[0];
+          }
           var lock = new java.util.concurrent.locks.ReentrantLock();
           lock.lock();
           return lock.newCondition().awaitNanos(100_000);
@@ -50,28 +58,25 @@ class ServiceHostLeakTest {
     assertIndependenceOfFile(jar.getService());
   }
 
+  /** A wait for 100,000 ns ends with the clock's reading after its park, which takes 1 ns. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  @ExpectedFailure(
-      reason = "A service version keeps its containment version, which lets the JDK read files",
-      messagePattern = "result with another file")
-  void aHostsFileChangesNoResultUnderAnEarlierContainmentVersion(int containmentVersion)
-      throws IOException {
-    assertIndependenceOfFile(jar.getService(containmentVersion));
+  @CsvSource({"wait, -2", "queue, 1"})
+  void aTimedWaitHasOneResult(String payload, long expected) {
+    Service service = jar.getService();
+    assertThat(
+            IntStream.range(0, 20)
+                .mapToObj(_ -> ServiceProcessProbe.readResult(service, payload))
+                .distinct())
+        .containsExactly(expected);
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A timed wait returns its remaining time by the host's monotonic clock",
-      messagePattern = "distinct results of a timed wait")
-  void aTimedWaitHasOneResult() {
+  void aTimedWaitCallsTheJarEquallyOften() {
     Service service = jar.getService();
-
     assertThat(
-            IntStream.range(0, 20)
-                .mapToObj(_ -> ServiceProcessProbe.executeRequest(service, "wait"))
+            IntStream.range(0, 200)
+                .mapToObj(_ -> ServiceProcessProbe.readResult(service, "callbacks"))
                 .distinct())
-        .as("distinct results of a timed wait")
         .hasSize(1);
   }
 

@@ -5,6 +5,7 @@ import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -128,6 +129,10 @@ public record CertifiedSpec(
         new TreeMap<>(Map.of("name", service.getName(), "settings", settings));
     if (jarFile != null) {
       fields.put("jar", jarFile.toAbsolutePath().toString());
+      if (service.getJdkDigestsCount() > 0) {
+        fields.put(
+            "jdk_digests", service.getJdkDigestsList().stream().map(Digests::formatHex).toList());
+      }
     }
     return fields;
   }

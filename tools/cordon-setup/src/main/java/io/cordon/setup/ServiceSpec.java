@@ -1,14 +1,17 @@
 package io.cordon.setup;
 
+import com.google.protobuf.ByteString;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceCodec;
 import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.manager.ServiceJar;
+import io.cordon.manager.serviceprocess.Jdk;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  * @param jar null for a service on the class path
  */
 public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
-  /** Reads {@code {name or jar, settings}}. The path of a jar is relative to the file. */
+  /**
+   * Reads {@code {name or jar, settings, jdk_digests}}. The path of a jar is relative to the file.
+   */
   static ServiceSpec readService(SpecValue entry, List<ServiceSetting> defaultSettings)
       throws InvalidFileException {
-    entry.checkKeys(List.of("name", "jar", "settings"));
+    entry.checkKeys(List.of("name", "jar", "settings", "jdk_digests"));
     ServiceVersion.Builder version = ServiceVersion.newBuilder();
     ServiceJar jar = null;
     if (entry.findField("jar") instanceof SpecValue path) {
@@ -40,6 +45,17 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
       }
     } else {
       version.setName(entry.getField("name").getText());
+    }
+    if (entry.findField("jdk_digests") instanceof SpecValue digests) {
+      if (jar == null) {
+        throw digests.createError("jdk_digests needs a jar");
+      }
+      for (SpecValue digest : digests.getItems()) {
+        if (!digest.getText().matches("\\p{XDigit}{64}")) {
+          throw digest.createError("expected the SHA-256 of a JDK's " + Jdk.IMAGE_PATH);
+        }
+        version.addJdkDigests(ByteString.fromHex(digest.getText()));
+      }
     }
     if (entry.findField("settings") instanceof SpecValue settings) {
       for (SpecValue setting : new TreeMap<>(settings.getFields()).values()) {
@@ -57,11 +73,17 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
     return service;
   }
 
-  /** Selects the newest rules of the jar, or of this build for a service on the class path. */
+  /**
+   * Selects the newest rules of the jar, or of this build for a service on the class path. A jar
+   * without a JDK gets this command's.
+   */
   public ServiceSpec withCurrentRevision() {
     ServiceVersion.Builder current = version.toBuilder();
     if (jar != null) {
       current.setContainmentVersion(ServiceJar.CONTAINMENT_VERSION);
+      if (version.getJdkDigestsCount() == 0) {
+        current.addJdkDigests(computeInstalledJdkDigest());
+      }
     }
     for (Service service :
         jar != null ? List.of(jar.getService()) : ServiceLoader.load(Service.class)) {
@@ -70,6 +92,14 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
       }
     }
     return new ServiceSpec(current.build(), jar);
+  }
+
+  private static ByteString computeInstalledJdkDigest() {
+    try {
+      return Jdk.readInstalledJdk().computeDigest();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public OptionalLong findRetentionMs() {

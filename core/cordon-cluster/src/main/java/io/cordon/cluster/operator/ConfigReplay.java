@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Derives from the management history each configuration that {@link OperatorChanges} built. */
+/** Derives from the management history each configuration that the log has built. */
 public final class ConfigReplay {
   private final Map<Integer, Client> clients = new TreeMap<>();
   private ServiceVersion service;
@@ -25,6 +25,11 @@ public final class ConfigReplay {
 
   /** Applies the history's next record, and returns whether it changes the configuration. */
   public boolean applyRecord(ManagementRecord record) {
+    if (record.hasContainmentUpgrade()) {
+      service = record.getContainmentUpgrade();
+      version++;
+      return true;
+    }
     OperatorChangeOutcome outcome = record.getOperatorChange();
     if (!record.hasOperatorChange() || !outcome.getError().isEmpty()) {
       return false;

@@ -127,6 +127,11 @@ public final class GenesisValidator {
   static void validateService(ServiceVersion service) throws InvalidMessageException {
     checkRange("service name length", service.getName().length(), 1, MAX_TEXT_LENGTH);
     checkOptionalDigest("service jar_digest", service.getJarDigest());
+    checkRange(
+        "service jdk_digests count", service.getJdkDigestsCount(), 0, Limits.MAX_JDK_DIGESTS);
+    for (ByteString digest : service.getJdkDigestsList()) {
+      checkRange("service jdk_digests length", digest.size(), 32, 32);
+    }
     Set<String> names = new HashSet<>();
     for (ServiceSetting setting : service.getSettingsList()) {
       if (!names.add(setting.getName())) {

@@ -253,16 +253,13 @@ public final class OperatorChanges {
     state.operators.addAllSplitRequests(plan.shards.splitRequests);
     ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
     if (!config.equals(state.configs.getCurrent())) {
-      ExecutionConfig previous = state.configs.getCurrent();
-      state.configs.addConfig(
+      ServiceHistory.activateConfig(
+          state,
           config.toBuilder()
               .setVersion(config.getVersion() + 1)
               .setMinHorizonMs(
                   computeMinHorizonMs(config.getMinHorizonMs(), change, state.getLogTimeMs()))
               .build());
-      state.changes.update.addConfigs(state.configs.getCurrent());
-      ServiceHistory.recordChange(state, previous);
-      state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
       discardUnusedConfigs();
     }
     if (!plan.membership.build().equals(state.roster.getMembership())) {

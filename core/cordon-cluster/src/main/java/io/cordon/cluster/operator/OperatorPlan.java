@@ -2,6 +2,7 @@ package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.operator.ChangeContext.ShardStatus;
+import io.cordon.cluster.state.ConfigHistory;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
@@ -139,6 +140,12 @@ final class OperatorPlan {
               "service revision is lower than the stored data's, %d", service.getRevision());
         }
         service = action.getSetService();
+        if (ProtocolFeature.CURRENT_CONTAINMENT.isEnabled(protocolVersion)
+            && ConfigHistory.isOlderJar(service)) {
+          throw new InvalidMessageException(
+              "service containment_version is %d, expected %d; prepare the change with this release",
+              service.getContainmentVersion(), Limits.CONTAINMENT_VERSION);
+        }
       }
       case SET_OPERATORS -> {
         GenesisValidator.validateOperators(action.getSetOperators());

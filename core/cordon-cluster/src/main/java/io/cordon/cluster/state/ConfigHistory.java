@@ -54,7 +54,10 @@ public final class ConfigHistory {
 
   /** Returns whether a release up to 0.4.0 can have activated the current service's jar. */
   public boolean hasOlderJar() {
-    ServiceVersion service = getCurrent().getService();
+    return isOlderJar(getCurrent().getService());
+  }
+
+  public static boolean isOlderJar(ServiceVersion service) {
     return !service.getJarDigest().isEmpty() && service.getContainmentVersion() < 3;
   }
 

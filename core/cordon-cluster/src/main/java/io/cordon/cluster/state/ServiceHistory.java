@@ -14,9 +14,12 @@ public final class ServiceHistory {
 
   private ServiceHistory() {}
 
-  /** Call this after the configuration that follows {@code previous} has been added. */
-  public static void recordChange(ClusterState state, ExecutionConfig previous) {
-    ExecutionConfig current = state.configs.getCurrent();
+  /** Puts {@code current} in force, and lists it if it changes the service. */
+  public static void activateConfig(ClusterState state, ExecutionConfig current) {
+    ExecutionConfig previous = state.configs.getCurrent();
+    state.configs.addConfig(current);
+    state.changes.update.addConfigs(current);
+    state.progress.setLastConfigChangeLogTimeMs(state.getLogTimeMs());
     if (!state.isEnabled(ProtocolFeature.SERVICE_HISTORY)
         || (current.getService().equals(previous.getService())
             && current.getMinHorizonMs() == previous.getMinHorizonMs())) {

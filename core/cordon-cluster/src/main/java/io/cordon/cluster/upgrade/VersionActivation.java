@@ -9,6 +9,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.proto.ExecutionConfig;
+import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.VersionAnnouncement;
 import java.util.Arrays;
@@ -70,11 +72,27 @@ public final class VersionActivation {
     state.operators.setProtocolVersion(version);
     ConfirmedHolders.recordActivation(state, previousVersion);
     ServiceHistory.recordActivation(state, previousVersion);
+    upgradeContainment();
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
     state.changes.markGlobalStateChanged();
     state.changes.placementRequired = true;
     return true;
+  }
+
+  /**
+   * Gives an older jar a new configuration, so that the heights that name earlier ones replay as
+   * they ran. Earlier containment versions let correct hosts differ.
+   */
+  private void upgradeContainment() {
+    if (!state.isEnabled(ProtocolFeature.CURRENT_CONTAINMENT) || !state.configs.hasOlderJar()) {
+      return;
+    }
+    ExecutionConfig previous = state.configs.getCurrent();
+    ExecutionConfig.Builder config = previous.toBuilder().setVersion(previous.getVersion() + 1);
+    config.getServiceBuilder().setContainmentVersion(Limits.CONTAINMENT_VERSION);
+    state.addRecord(ManagementRecord.newBuilder().setContainmentUpgrade(config.getService()));
+    ServiceHistory.activateConfig(state, config.build());
   }
 
   /**

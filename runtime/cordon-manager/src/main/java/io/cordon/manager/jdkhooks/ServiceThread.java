@@ -17,6 +17,7 @@ public final class ServiceThread extends Thread {
 
   private final List<@Nullable Object> referents = new ArrayList<>();
   private long timeMs = DEFAULT_TIME_MS;
+  private long monotonicTimeNs;
   private boolean isStringHashOptimized;
   ZlibHooks.@Nullable Listener zlibListener;
 
@@ -68,6 +69,20 @@ public final class ServiceThread extends Thread {
   /** Replaces the wall clock in the JDK's code. */
   public static long getTimeMs() {
     return currentThread() instanceof ServiceThread thread ? thread.timeMs : DEFAULT_TIME_MS;
+  }
+
+  /** Replaces the clock of timed waits. Each reading takes 1 ns, so that a spin loop ends. */
+  public static long readMonotonicClock() {
+    return currentThread() instanceof ServiceThread thread
+        ? ++thread.monotonicTimeNs
+        : System.nanoTime();
+  }
+
+  /** Precedes a park, which counts as its whole timeout, however long it takes. */
+  public static void advanceMonotonicClock(long timeoutNs) {
+    if (timeoutNs > 0 && currentThread() instanceof ServiceThread thread) {
+      thread.monotonicTimeNs += timeoutNs;
+    }
   }
 
   public static void setTimeMs(long timeMs) {

@@ -111,7 +111,7 @@ final class ConnectionPool {
   private synchronized Connection openConnection() throws IOException {
     Connection connection = null;
     try {
-      connection = DisposableProcess.openConnection(kind);
+      connection = DisposableProcess.openConnection(kind, code.jdkSelector().selectJdk());
       connection.output.writeLong(serviceId);
       MessageType type = connection.awaitMessage();
       if (type == MessageType.GET_JAR) {

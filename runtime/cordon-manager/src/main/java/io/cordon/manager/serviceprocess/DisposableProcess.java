@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ServiceProcess} for one task, which is killed when the task ends or times out. A jar can
@@ -17,7 +16,7 @@ public final class DisposableProcess {
   private static final ScopedValue<DisposableProcess> CURRENT = ScopedValue.newInstance();
 
   private final Map<ConnectionPool, ConnectionPool> poolsBySharedPool = new HashMap<>();
-  private @Nullable ServiceProcess process;
+  private final Map<Jdk, ServiceProcess> processesByJdk = new HashMap<>();
   private boolean isDestroyed;
 
   private DisposableProcess() {}
@@ -53,31 +52,33 @@ public final class DisposableProcess {
   }
 
   /** Connects to the process of this thread's task, or outside a task to the shared one. */
-  static Connection openConnection(ProcessKind kind) throws IOException {
+  static Connection openConnection(ProcessKind kind, Jdk jdk) throws IOException {
     return isInUse(kind)
-        ? CURRENT.get().startProcess(kind).awaitConnection()
-        : ServiceProcess.openConnection(kind);
+        ? CURRENT.get().startProcess(kind, jdk).awaitConnection()
+        : ServiceProcess.openConnection(kind, jdk);
   }
 
-  private synchronized ServiceProcess startProcess(ProcessKind kind) throws IOException {
+  private synchronized ServiceProcess startProcess(ProcessKind kind, Jdk jdk) throws IOException {
     if (isDestroyed) {
       throw new IOException("the task has timed out");
     }
+    ServiceProcess process = processesByJdk.get(jdk);
     if (process == null) {
-      process = new ServiceProcess(kind);
+      process = new ServiceProcess(kind, jdk);
+      processesByJdk.put(jdk, process);
     }
     return process;
   }
 
   private synchronized void destroyProcess() {
     isDestroyed = true;
-    try {
-      if (process != null) {
+    for (ServiceProcess process : processesByJdk.values()) {
+      try {
         process.destroyProcess();
+      } catch (IOException _) {
+        // The process is killed before its directory is closed.
       }
-    } catch (IOException _) {
-      // The process is killed before its directory is closed.
     }
-    process = null;
+    processesByJdk.clear();
   }
 }

@@ -66,6 +66,7 @@ final class JdkPatch {
       new FilePatch(patch.editor).applyPatch();
       ArrayPatch.applyPatch(patch.editor);
       BackportPatch.applyPatch(patch.editor);
+      TimedWaitPatch.applyPatch(patch.editor);
     }
     patch.editor.writeJars(Path.of(arguments[0]));
   }

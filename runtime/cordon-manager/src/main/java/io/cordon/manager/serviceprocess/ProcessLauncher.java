@@ -10,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -19,7 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** Starts the JVM of a {@link ServiceProcess}, on the JDK that is installed at that time. */
+/** Starts the JVM of a {@link ServiceProcess}. */
 final class ProcessLauncher {
   private static final long PATCH_TIMEOUT_SECONDS = 60;
   private static final long HEAP_MIB = Math.max(512, Runtime.getRuntime().maxMemory() / (4 << 20));
@@ -74,16 +73,17 @@ final class ProcessLauncher {
   private static final Map<ProcessKind, Patch> PATCHES_BY_KIND = new EnumMap<>(ProcessKind.class);
 
   /** The output of {@link JdkPatch}, which takes longer than the start of the process. */
-  private record Patch(String jdkIdentity, Map<String, byte[]> jarsByModule) {}
+  private record Patch(Jdk jdk, Map<String, byte[]> jarsByModule) {}
 
   private ProcessLauncher() {}
 
-  static synchronized Process startJvm(ProcessKind kind, Path directory) throws IOException {
+  static synchronized Process startJvm(ProcessKind kind, Jdk jdk, Path directory)
+      throws IOException {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
     if (kind != ProcessKind.RELEASE_0_3) {
       options.addAll(DETERMINISM_OPTIONS);
       List<String> readers = new ArrayList<>(List.of("ALL-UNNAMED"));
-      for (String module : installPatch(kind, directory)) {
+      for (String module : installPatch(kind, jdk, directory)) {
         options.add("--patch-module=" + module + "=" + directory.resolve(module + ".jar"));
         readers.add(module);
       }
@@ -105,32 +105,30 @@ final class ProcessLauncher {
       options.add("-Xint");
     }
     options.addAll(listOwnOptions(MANAGER_PROPERTIES));
-    return startMainClass(options, ServiceProcessMain.class, kind, directory);
+    return startMainClass(options, ServiceProcessMain.class, kind, jdk, directory);
   }
 
   /** Writes the patch into {@code directory}, and returns the names of its modules. */
-  private static List<String> installPatch(ProcessKind kind, Path directory) throws IOException {
-    String jdkIdentity = readJdkIdentity();
+  private static List<String> installPatch(ProcessKind kind, Jdk jdk, Path directory)
+      throws IOException {
     Patch patch = PATCHES_BY_KIND.get(kind);
-    if (patch != null && patch.jdkIdentity().equals(jdkIdentity)) {
+    if (patch != null && patch.jdk().equals(jdk)) {
       for (Map.Entry<String, byte[]> jar : patch.jarsByModule().entrySet()) {
         Files.write(directory.resolve(jar.getKey() + ".jar"), jar.getValue());
       }
     } else {
-      patch = new Patch(jdkIdentity, createPatch(kind, directory));
-      if (!readJdkIdentity().equals(jdkIdentity)) {
-        throw new IOException("the JDK was replaced during the start of the service process");
-      }
+      patch = new Patch(jdk, createPatch(kind, jdk, directory));
+      jdk.checkUnchanged();
       PATCHES_BY_KIND.put(kind, patch);
     }
     return List.copyOf(patch.jarsByModule().keySet());
   }
 
-  private static Map<String, byte[]> createPatch(ProcessKind kind, Path directory)
+  private static Map<String, byte[]> createPatch(ProcessKind kind, Jdk jdk, Path directory)
       throws IOException {
     List<String> options =
         List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xmx128m");
-    Process process = startMainClass(options, JdkPatch.class, kind, directory);
+    Process process = startMainClass(options, JdkPatch.class, kind, jdk, directory);
     try {
       if (!process.waitFor(PATCH_TIMEOUT_SECONDS, TimeUnit.SECONDS) || process.exitValue() != 0) {
         throw new IOException("cannot write the patch of the JDK to " + directory);
@@ -151,13 +149,6 @@ final class ProcessLauncher {
     return jarsByModule;
   }
 
-  private static String readJdkIdentity() throws IOException {
-    BasicFileAttributes image =
-        Files.readAttributes(
-            ChildJvms.getJavaHome().resolve("lib/modules"), BasicFileAttributes.class);
-    return image.fileKey() + " " + image.size() + " " + image.lastModifiedTime();
-  }
-
   private static List<String> listOwnOptions(Pattern pattern) {
     return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(pattern.asMatchPredicate())
@@ -165,9 +156,9 @@ final class ProcessLauncher {
   }
 
   private static Process startMainClass(
-      List<String> options, Class<?> mainClass, ProcessKind kind, Path directory)
+      List<String> options, Class<?> mainClass, ProcessKind kind, Jdk jdk, Path directory)
       throws IOException {
-    List<String> command = new ArrayList<>(List.of(ChildJvms.getJavaCommand()));
+    List<String> command = new ArrayList<>(List.of(jdk.home().resolve("bin/java").toString()));
     command.addAll(options);
     command.addAll(
         List.of(

@@ -42,7 +42,7 @@ public final class RemoteService implements CachingService {
         .start(
             () -> {
               try {
-                ServiceProcess.openConnection(ProcessKind.CURRENT).close();
+                ServiceProcess.openConnection(ProcessKind.CURRENT, Jdk.readInstalledJdk()).close();
               } catch (IOException _) {
                 // The first load of a jar tries again, and reports the failure.
               }

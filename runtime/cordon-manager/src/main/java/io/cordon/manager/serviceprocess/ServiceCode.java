@@ -9,9 +9,14 @@ import java.util.Map;
  * What the service process needs to load a service.
  *
  * @param entries the jar's entries by name
+ * @param jdkSelector is not sent, because the parent selects the process
  */
 public record ServiceCode(
-    Map<String, byte[]> entries, String className, int containmentVersion, RuleSet ruleSet) {
+    Map<String, byte[]> entries,
+    String className,
+    int containmentVersion,
+    RuleSet ruleSet,
+    Jdk.Selector jdkSelector) {
   static ServiceCode readCode(Connection connection) throws IOException {
     Map<String, byte[]> entries = new HashMap<>();
     for (int count = connection.input.readInt(); count > 0; count--) {
@@ -21,7 +26,8 @@ public record ServiceCode(
         entries,
         connection.readString(),
         connection.input.readInt(),
-        RuleSet.values()[connection.input.readByte()]);
+        RuleSet.values()[connection.input.readByte()],
+        Jdk.Selector.INSTALLED);
   }
 
   void writeCode(Connection connection) throws IOException {

@@ -217,6 +217,14 @@ public record ChangeChecks(boolean force) {
             status -> status.getServiceJarDigestsList().contains(digest),
             "jar " + Digests.formatHex(digest) + " in their services directory");
       }
+      List<ByteString> jdkDigests = action.getSetService().getJdkDigestsList();
+      if (!jdkDigests.isEmpty()) {
+        checkHosts(
+            roster,
+            statuses,
+            status -> status.getJdkDigestsList().stream().anyMatch(jdkDigests::contains),
+            "a JDK of jdk_digests " + jdkDigests.stream().map(Digests::formatHex).toList());
+      }
       if (action.hasConfirmTimeMs()) {
         checkConfirmedTime(action.getConfirmTimeMs(), roster, statuses);
       }
