@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.RuleSet;
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -56,6 +55,34 @@ class LegacyTraceTest {
       reference   | f8a1f2f4 | 94604e54 | b4866f11
       """;
 
+  /** The same for release 0.5.0, under containment versions 1 to 3 and under version 0. */
+  private static final String RELEASE_0_5_CHECKSUMS =
+      """
+      cause       | 5c6bf627 | 5ac7dc56
+      character   | b9705022 | b9705022
+      class       | 894bd474 | 18c5654d
+      classes     | 04b3d503 | d61a5b00
+      clock       | a68ccb09 | 6813992d
+      constructor | 502af031 | 2246bda1
+      context     | 49981630 | e25b1327
+      deep        | d6db40b4 | ed99989d
+      fields      | 0ce94696 | 7fb12eaf
+      forbidden   | ba39971f | 63faed85
+      handle      | 0c58d033 | 659b7907
+      hash        | 1aaab5fd | 1aaab5fd
+      initializer | d751b768 | ae0c714b
+      instance    | 6f81fe9a | db5eab4b
+      map         | 71071ae7 | 852d0a23
+      null        | 6ee0f588 | 6ee0f588
+      parse       | dc316db1 | aa9d1c71
+      reference   | 839b58bc | 36af34f7
+      reflection  | 3562bd3f | 8c7ee2c7
+      stream      | 153d09ae | 327f8b9c
+      superclass  | 7697a713 | d6c6090e
+      thread      | c427458b | b178cd47
+      walker      | 92fc4544 | c2d9cc63
+      """;
+
   private static final ServiceContext CONSTANT_CONTEXT =
       (ServiceContext)
           Proxy.newProxyInstance(
@@ -78,6 +105,16 @@ class LegacyTraceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2, 1, 0})
+  void aReplayShowsTheFramesOfRelease05(int containmentVersion) throws IOException {
+    Service service = loadService(containmentVersion, RuleSet.CURRENT);
+    for (String row : RELEASE_0_5_CHECKSUMS.lines().toList()) {
+      List<String> cells = List.of(row.split(" *[|] *", -1));
+      assertChecksum(service, cells.getFirst(), cells.get(containmentVersion == 0 ? 2 : 1));
+    }
+  }
+
   @Test
   void aReplayShowsTheOuterFramesOfRelease03() throws IOException {
     Service service = loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3);
@@ -92,18 +129,12 @@ class LegacyTraceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "The process that replays release 0.3.0 has no patch of StackWalker",
-      messagePattern = "(?s)checksum of the result of walker.*CallHandler")
   void aStackWalkerShowsTheFramesOfRelease03() throws IOException {
     assertChecksum(
         loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3), "walker", "8cb88e98");
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "LegacyTraceCalls wraps no method reference",
-      messagePattern = "(?s)checksum of the result of reference.*CallHandler")
   void aMethodReferenceShowsTheFramesOfRelease03() throws IOException {
     assertChecksum(
         loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3), "reference", "cbe1618e");

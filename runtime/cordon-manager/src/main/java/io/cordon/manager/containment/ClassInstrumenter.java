@@ -150,11 +150,10 @@ public final class ClassInstrumenter {
         default -> {}
       }
       switch (element) {
-        case InvokeInstruction call when ruleSet == RuleSet.RELEASE_0_3 ->
-            LegacyTraceCalls.wrapCall(
-                builder,
-                call,
-                () -> calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot()));
+        case InvokeInstruction call when ruleSet == RuleSet.RELEASE_0_3 -> {
+          calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
+          LegacyTraceCalls.emitTranslation(builder, call);
+        }
         case InvokeInstruction call ->
             calls.emitCall(builder, call, superclass, frame.getFirstFreeSlot());
         case InvokeDynamicInstruction call -> calls.emitDynamicCall(builder, call);

@@ -4,7 +4,7 @@ import java.lang.StackWalker.StackFrame;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The methods through which a replay of release 0.4.0 reads a stack. */
+/** The methods through which a replay of a release up to 0.4.0 reads a stack. */
 public final class TraceHooks {
   /** Each method receives the new frames of one stack, innermost first, and may modify them. */
   public interface Translator {

@@ -107,7 +107,11 @@ final class JdkEditor {
 
   /** Copies a resource of the class path into {@code java.base}. */
   void addResource(String sourceName, String targetName) throws IOException {
-    getEntries(BASE_MODULE).put(targetName, readEntry(JdkEditor.class.getModule(), sourceName));
+    addEntry(targetName, readEntry(JdkEditor.class.getModule(), sourceName));
+  }
+
+  void addEntry(String name, byte[] content) {
+    getEntries(BASE_MODULE).put(name, content);
   }
 
   void recordEdit() {

@@ -39,6 +39,13 @@ final class JdkPatch {
   /** The arguments are the output directory and the {@link ProcessKind}. */
   public static void main(String[] arguments) throws IOException {
     JdkPatch patch = new JdkPatch();
+    ProcessKind kind = ProcessKind.valueOf(arguments[1]);
+    if (kind == ProcessKind.RELEASE_0_3) {
+      patch.translateFrames();
+      TraceAgent.addManifest(patch.editor);
+      patch.editor.writeJars(Path.of(arguments[0]));
+      return;
+    }
     for (Class<?> type :
         List.of(
             JdkHooks.class,
@@ -51,7 +58,6 @@ final class JdkPatch {
     }
     patch.removeNondeterminism();
     patch.limitBuffers();
-    ProcessKind kind = ProcessKind.valueOf(arguments[1]);
     patch.bypassAccessField(kind, "utf16hashCode", "filterStringAccess");
     // This method hashes a string of one character itself, outside the intrinsic.
     patch.bypassAccessField(kind, "hashCodeOfUTF16", "hideStringAccess");

@@ -2,7 +2,10 @@ package io.cordon.manager.serviceprocess;
 
 /** The JVMs in which jars run. A parent has at most one of each, from its first use on. */
 enum ProcessKind {
-  /** Replays heights of releases up to 0.3.0, with random identity hashes and an unchanged JDK. */
+  /**
+   * Replays heights of releases up to 0.3.0, with random identity hashes and only a {@link
+   * TraceAgent}.
+   */
   RELEASE_0_3,
 
   /** Replays heights of release 0.4.0, with that release's patch of the JDK. */

@@ -80,10 +80,13 @@ final class ProcessLauncher {
   static synchronized Process startJvm(ProcessKind kind, Jdk jdk, Path directory)
       throws IOException {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
-    if (kind != ProcessKind.RELEASE_0_3) {
+    List<String> modules = installPatch(kind, jdk, directory);
+    if (kind == ProcessKind.RELEASE_0_3) {
+      options.addAll(TraceAgent.listJvmOptions(directory.resolve(JdkEditor.BASE_MODULE + ".jar")));
+    } else {
       options.addAll(DETERMINISM_OPTIONS);
       List<String> readers = new ArrayList<>(List.of("ALL-UNNAMED"));
-      for (String module : installPatch(kind, jdk, directory)) {
+      for (String module : modules) {
         options.add("--patch-module=" + module + "=" + directory.resolve(module + ".jar"));
         readers.add(module);
       }

@@ -4,6 +4,7 @@ import io.cordon.execution.ServiceFailures;
 import io.cordon.manager.containment.CallMeter;
 import io.cordon.manager.containment.HostProperties;
 import io.cordon.manager.containment.LegacyFrames;
+import io.cordon.manager.containment.LegacyOuterFrames;
 import io.cordon.manager.jdkhooks.FileHooks;
 import io.cordon.manager.jdkhooks.HostHooks;
 import io.cordon.manager.jdkhooks.JdkHooks;
@@ -32,6 +33,8 @@ final class ServiceProcessMain {
     FileHooks.setResourceCondition(CallMeter::refusesHostAccess);
     if (kind == ProcessKind.RELEASE_0_4) {
       LegacyFrames.installTranslator();
+    } else if (kind == ProcessKind.RELEASE_0_3) {
+      LegacyOuterFrames.installTranslator();
     }
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> haltProcess(thrown));
     Path directory = Path.of(arguments[0]);
