@@ -25,4 +25,4 @@ restarted and replayed. No domain was excluded and no copy faulted.
 
 ## Cost
 
-An upgraded cluster keeps the faults of version 0 until operators apply `set_service`.
+Up to 0.5.0, an upgraded cluster kept the faults of its version until operators applied `set_service`. [Protocol version 6 raises it](bugs/old-containment-version.md).

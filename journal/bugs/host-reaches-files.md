@@ -35,4 +35,4 @@ Models had listed these by reading. Nine more expressions of `ServiceHostIndepen
 
 ## What remains
 
-The classes and locale data in the JDK's image: see [the builds of the JDK](host-reaches-jar.md#builds-of-the-jdk). The list of sources came from a search of the JDK's source for `java.home`, and is no proof.
+The classes and locale data in the JDK's image: see [the builds of the JDK](jdk-builds-differ.md). The list of sources came from a search of the JDK's source for `java.home`, and is no proof.

@@ -42,21 +42,24 @@ With `CORDON_OTHER_JDK`, that host runs on another build. It passed with Temurin
 
 **Cost.** A manager's first service process starts later, because a further JVM scans the JDK. Zone rules follow Cordon's containment version, and not the JDK.
 
+## Timed waits
+
+`Condition.awaitNanos` returned its remaining time by the host's monotonic clock, and a timed acquisition called a jar's `tryAcquire` a varying number of times.
+`TimedWaitPatch` gives `java.util.concurrent` a clock for each service thread: a reading takes 1 ns, and a park its timeout. The park itself still happens.
+
+| other option | verdict |
+|---|---|
+| A constant clock | Waits would not end |
+| Only parks advance it | Not built. Below about 1 µs the JDK spins without a park. |
+| Clamp the result of `awaitNanos` | Not built. It leaves the number of callbacks. |
+| Refuse timed waits | Not built. It needs a new containment version, and rejects a `tryLock` that never waits. |
+
+It selects one of the results that were possible, so it needs no new containment version. `ServiceHostLeakTest` covers the remaining time, a spin and the callbacks.
+
 ## What remains
 
-- A build of JDK 25 that changes a method's result, an exception's message, locale data or how often it calls the jar's code. The two tested builds have equal locale data.
-- The monotonic clock, through the remaining time that a timed wait returns. Waits would not end with a constant.
 - The name of a proxy class, and state in the JVM, which are rules.
-
-## Builds of the JDK
-
-`ServiceHostIndependenceTest.aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult` is the expected failure: it changes one month's name in a copy of the JDK's image. [Real builds differ too](jdk-builds-differ.md), in their code. No general fix was built:
-
-| option | verdict |
-|---|---|
-| A header names its host's build, and other builds do not corroborate | A liar would name a build that nobody has |
-| A self-test before a jar loads | It finds only the differences that its author foresaw |
-| The service version names the digest of the image, and hosts keep that JDK for their service process | Complete, and the fix left to try. It needs a new field, a setting for the JDKs, and those JDKs wherever a record is verified. |
+- [Builds of the JDK](jdk-builds-differ.md#what-remains), if the service version names none. Two further options were rejected: a header that names its host's build, because a liar would name one that nobody has, and a self-test, which finds only what its author foresaw.
 
 ## Changed tests
 

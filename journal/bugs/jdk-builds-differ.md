@@ -1,6 +1,6 @@
 # Real builds of JDK 25 gave a jar different results
 
-**Found** by a model that compared the images of Temurin 25.0.3 and of conda-forge's 25.0.1 and 25.0.2. [An earlier entry](host-reaches-jar.md#builds-of-the-jdk) had compared only their locale data and 24 expressions, and wrongly said that no real build differs.
+**Found** by a model that compared the images of Temurin 25.0.3 and of conda-forge's 25.0.1 and 25.0.2. [An earlier entry](host-reaches-jar.md) had compared only their locale data and 24 expressions, and wrongly said that no real build differs.
 
 **How it showed.** At 9c60f6a0, one member of five managers ran on 25.0.2 and the others on 25.0.3. A jar stored `new DecimalFormat("0.000").format(0.0005)`, and that member's domain was excluded.
 
@@ -21,9 +21,9 @@ The sources also differ in the clone of a `CompactNumberFormat`, the deserializa
 **Test.** The expressions `rounding` and `roll` of `ServiceHostIndependenceTest`. With `CORDON_OTHER_JDK` at 25.0.2 they failed without the fix, and with it they pass on both earlier builds. On 25.0.3 alone they do not exercise the patch.
 The five managers then excluded nobody.
 
-## What remains
+## The service version names the build
 
-The other differences above, and those of every later build. Each way to stop a differing host from signing was checked against the three builds:
+The other differences above remained, and those of every later build. Each way to stop a differing host from signing was checked against the three builds:
 
 | a host refuses jars if | result |
 |---|---|
@@ -32,5 +32,23 @@ The other differences above, and those of every later build. Each way to stop a 
 | A call enters a class that differs | `System` and `DigitList` differ, so an update would stop most jars |
 | A self-test has another result | The expressions of `ServiceHostIndependenceTest` had found none of the five |
 
-So only one JDK for all service processes is complete. Two ways are left to try: the service version names the image, or the release archive contains a runtime for the service process.
-The second needs no protocol change, but an archive for each platform, and a release of Cordon for each security update of that runtime.
+So only one JDK for all service processes is complete. From protocol version 6, a service version has `jdk_digests`, the SHA-256 of `lib/modules`.
+A manager runs the jar on its own JDK or on one in `services/`, and without a match it executes nothing. It selects the JDK for each connection, and checks the image again after a process has started.
+It copies its own JDK there, so a package update does not remove it. Commands sign nothing, and fall back to their own JDK, so a lost build blocks no restore.
+
+| other option | verdict |
+|---|---|
+| A runtime in the release archive | Not built. It needs an archive for each platform, and a release for each security update. |
+| Name the version, such as 25.0.3 | Not built. It misses a vendor's patches. |
+| A digest of the portable classes only | Not built. We had no two vendors' builds of one version to check it with. |
+| Hard links in place of the copy | Not built. A `chown` of the host directory would change the system's JDK. |
+
+**Test.** `ServiceJdkTest` changes a month's name in a copy of the JDK. It replaces the expected failure `aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult`, which demanded the same result of that copy: now a version gets the result of the build that it names, or none.
+
+**Cost.** About 200 MB on each host for each build. A security update reaches the jar only with `set_service`. The digest omits the JDK's native libraries.
+
+## What remains
+
+- A version that an earlier release activated names no build until `set_service`. The activation of protocol version 6 cannot choose one: it sees the blocks of only f + 1 domains, of which f can lie.
+  Left to try: domains report their builds to the log, which names one that Q of them have.
+- Operators who list several builds, as two architectures need, vouch that they agree.

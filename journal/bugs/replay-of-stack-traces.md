@@ -33,13 +33,26 @@ A second model found both at f74fe573.
 - When an overridden `getStackTrace` returned null under 0.3.0, the message of the `NullPointerException` named the translating method.
   A throwable's trace is now translated before the call, so the result comes from the jar's own call (the case `null`).
 
+## A hook for releases 0.3.0 and 0.2.0
+
+Wrapping the jar's calls missed a `StackWalker`, a method reference, reflection, serialization and the JDK's own calls. We had assumed that only `--patch-module` can change `Throwable`.
+`TraceAgent` redefines it and the stack walker at the start instead, which keeps the class data archive. `LegacyOuterFrames` then translates every stack, and only the trace of a `ThreadInfo` needs a wrapped call.
+The two expected failures of `LegacyTraceTest` now pass, with the checksums of the real 0.3.0. Reflection and serialization use the same hook, and were not compared with that release.
+
+A first version referred to the translator from the instrumenter, so that no jar loaded in the process of new heights, which lacks `TraceHooks`.
+
+## Release 0.5.0
+
+A jar runs in a child JVM, so no trace names `BatchExecutor`, and changes of the manager cannot alter one. Under containment version 0, traces have the lines of the child's classes.
+One jar ran its 23 cases on the jars of the real 0.5.0 and on this build, under seven combinations of rules and containment version. Only the cases of 0.3.0 and 0.2.0 that the hook translates differed, and those that return a random number under containment version 0.
+`aReplayShowsTheFramesOfRelease05` keeps the checksums.
+
 ## What remains
 
 - In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
 - Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
 - An update of the JDK changes the lines of its frames, as it did under 0.4.0.
-- Up to 0.3.0: a `StackWalker` (an expected failure), a trace that is read by reflection, by serialization or inside the JDK, and Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`.
-- Up to 0.3.0: a trace that is read through a method reference, such as `Throwable::getStackTrace` or `e::printStackTrace` (an expected failure; the second model saw four managers stop the object).
-  We did not try `ReferenceBridges`: its methods are metered and appear in traces and in reflection, so they could change replays that agree today.
-- In a replay of 0.4.0, the spliterator of a walk has other characteristics. Up to 0.3.0, the message differs if a subclass of `Thread` returns a null trace to a call of `Thread.getStackTrace`.
+- Up to 0.3.0: Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`. A table like that of `LegacyFrames` is left to try, from a build of each release.
+  A translated frame of a walk has no method type or bytecode index.
+- In a replay, the spliterator of a walk has other characteristics.
 - Under containment version 0: the traces of 0.3.0, whose heights do not differ from those of 0.2.0, and those of a constructor up to 0.3.0.

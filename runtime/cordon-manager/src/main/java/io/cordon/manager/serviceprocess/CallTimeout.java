@@ -2,6 +2,7 @@ package io.cordon.manager.serviceprocess;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -11,6 +12,10 @@ import java.util.function.Supplier;
  */
 public final class CallTimeout {
   private static final ScopedValue<CallTimeout> CURRENT = ScopedValue.newInstance();
+
+  /** The common pool has one thread on a small host, which the call itself can occupy. */
+  static final Executor KILL_EXECUTOR =
+      task -> Thread.ofPlatform().name("cordon-service-timeout").daemon().start(task);
 
   private final Duration timeout;
   private volatile boolean hasKilledProcess;
@@ -41,7 +46,8 @@ public final class CallTimeout {
                     current.hasKilledProcess = true;
                     ServiceProcess.stopProcess(kind);
                     return null;
-                  });
+                  },
+                  KILL_EXECUTOR);
     }
     return timer;
   }

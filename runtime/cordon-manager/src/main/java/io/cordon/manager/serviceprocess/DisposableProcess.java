@@ -27,7 +27,8 @@ public final class DisposableProcess {
    */
   public static <T> T runTask(Supplier<T> task, Duration timeout) {
     DisposableProcess disposable = new DisposableProcess();
-    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+    CompletableFuture.delayedExecutor(
+            timeout.toMillis(), TimeUnit.MILLISECONDS, CallTimeout.KILL_EXECUTOR)
         .execute(disposable::destroyProcess);
     try {
       return ScopedValue.where(CURRENT, disposable).call(task::get);
