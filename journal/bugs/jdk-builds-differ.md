@@ -45,6 +45,9 @@ It copies its own JDK there, so a package update does not remove it. Commands si
 
 **Test.** `ServiceJdkTest` changes a month's name in a copy of the JDK. It replaces the expected failure `aBuildOfTheJdkWithOtherLocaleDataHasTheSameResult`, which demanded the same result of that copy: now a version gets the result of the build that it names, or none.
 
+**Check.** Four managers on Temurin 25.0.3, in one run. `prepare` refused a version that named conda-forge's 25.0.2. With that JDK on three hosts and `--force`, those signed, and the fourth logged both digests.
+After a `set_service` back to 25.0.3, each host had made its copy, of 178 MB, and no domain was excluded. No package manager replaced a running manager's JDK.
+
 **Cost.** About 200 MB on each host for each build. A security update reaches the jar only with `set_service`. The digest omits the JDK's native libraries.
 
 ## What remains

@@ -12,4 +12,7 @@ Earlier heights name earlier configurations, and replay as they ran. From then o
 
 **Test.** `ContainmentVersionTest`. It replaces the expected failure `aHostsFileChangesNoResultUnderAnEarlierContainmentVersion`, which called versions 1 and 2 directly. Those must keep reading files for replays.
 
+**Check.** Four managers of the real 0.5.0 ran a jar under containment version 0, which added the hash of a stack trace to a counter. After an upgrade in place the counter kept its value,
+later requests added the hash of a trace of the current rules, and no domain was excluded. It was run once.
+
 **Cost.** A jar that needs a call which version 3 refuses stops working at the upgrade. The changelog asks for `service check` first.
