@@ -242,9 +242,12 @@ public final class AdmissionQueue {
     if (context.load.isBusy()) {
       lastBusyMs = context.getNowMs();
     }
-    return context.load.hasSmallBatches()
-        ? context.getNowMs() - lastLongBacklogMs < BUSY_HOLD_MS
-        : context.getNowMs() - Math.max(lastBusyMs, lastBacklogMs) < BUSY_HOLD_MS;
+    if (context.load.hasSmallBatches()) {
+      return context.getNowMs() - lastLongBacklogMs < BUSY_HOLD_MS;
+    }
+    // A backlog counts at once, because a surge can admit several ticks of work in one tick.
+    return context.getNowMs() - Math.max(lastBusyMs, lastBacklogMs) < BUSY_HOLD_MS
+        || localDelayMs.getAsLong() >= BACKLOG_DELAY_MS;
   }
 
   private void sendRefusal(ClientCall call, Rejection rejection) {
