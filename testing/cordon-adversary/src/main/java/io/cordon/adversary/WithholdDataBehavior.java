@@ -7,6 +7,9 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.Demand;
+import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ProbeRequest;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.List;
@@ -42,6 +45,8 @@ final class WithholdDataBehavior implements Behavior {
           host,
           channel,
           original.toBuilder().clearBatches().addAllBatches(batches).build().toByteString());
+    } else if (channel == Channel.PROBE) {
+      next.acceptMessage(host, channel, removeProbedBatches(host, message));
     } else if (channel == Channel.TRANSFER) {
       next.acceptMessage(host, channel, removeReplies(attack, message));
     } else if (channel == Channel.CONSENSUS
@@ -52,6 +57,16 @@ final class WithholdDataBehavior implements Behavior {
     } else {
       next.acceptMessage(host, channel, message);
     }
+  }
+
+  /** A probe would deliver a withheld batch to every member, directly or through a witness. */
+  private ByteString removeProbedBatches(int host, ByteString message) {
+    ProbeMessage.Builder probe = Frames.parseProbeMessage(message).toBuilder();
+    probe.getRequestsBuilderList().forEach(ProbeRequest.Builder::clearBatches);
+    probe.getDemandsBuilderList().stream()
+        .filter(demand -> !isNeededVoter(attack, host, demand.getShard()))
+        .forEach(Demand.Builder::clearBatches);
+    return probe.build().toByteString();
   }
 
   /** Returns an encoded {@code TransferMessage} without its history and state. */
