@@ -81,10 +81,15 @@ class AvailabilityUnderAttackTest {
       reason = "Saturated hosts neither ask other witnesses nor count lateness",
       messagePattern = FAILURE_PATTERN)
   void withheldRepliesOnSaturatedHostsFailNoRequestAfterFifteenSeconds(int copyCount) {
-    AttackScript script =
-        AttackScript.createScript("withhold-replies", 7, 1, 5, List.of(2, 2, 2), copyCount);
-    script.setCpuSlowdown(24);
-    assertNoFailure(script, MAX_BLOCKED_MS, 25_000);
+    // One seed does not suffice, because a chance substitution hides the failure.
+    long firstSeed = Long.getLong("attack.seed", 1);
+    for (long seed = firstSeed; seed < firstSeed + 2; seed++) {
+      Attack attack =
+          new Attack("withhold-replies", 7, 1, 5, List.of(2, 2, 2), /* withFaults= */ true, seed);
+      AttackScript script = new AttackScript(attack.withCopyCount(copyCount));
+      script.setCpuSlowdown(24);
+      assertNoFailure(script, MAX_BLOCKED_MS, 25_000);
+    }
   }
 
   /** Without the attack no request fails, and if the hostile domains crash, none after a second. */

@@ -151,9 +151,20 @@ class CorrectHostSanctionTest {
     assertNoDisplacement(script.simulation);
   }
 
+  /** A sanction fails this test, because its message does not match {@code messagePattern}. */
   @Test
-  void feignedGapsSanctionNoCorrectMemberOfAGroupWithLearners() {
-    assertFeignedGapsSanctionNobody(Attack.DEFAULT_LEARNERS);
+  @ExpectedFailure(
+      reason = "The load of feigned gaps has the voters that serve them substituted",
+      messagePattern = "hosts of substituted members")
+  void feignedGapsSubstituteNoCorrectMember() {
+    Simulation simulation = assertFeignedGapsSanctionNobody(Attack.DEFAULT_LEARNERS);
+
+    assertThat(simulation.monitor.getLog().getRecords())
+        .flatMap(record -> record.getViewChange().getRemovalsList())
+        .filteredOn(removal -> removal.getCause() == Cause.CAUSE_SUBSTITUTED)
+        .map(removal -> removal.getMember().getHost())
+        .as("hosts of substituted members")
+        .isSubsetOf(StagedAttack.HOSTILE_DOMAINS);
   }
 
   @Test
@@ -165,7 +176,7 @@ class CorrectHostSanctionTest {
   }
 
   /** Three correct hosts share six groups with four hostile members. */
-  private static void assertFeignedGapsSanctionNobody(int copyCount) {
+  private static Simulation assertFeignedGapsSanctionNobody(int copyCount) {
     List<Integer> ranking = List.of(0, 1, 2, 3, 4, 5, 6);
     Simulation simulation =
         StagedAttack.createSimulation(
@@ -177,6 +188,7 @@ class CorrectHostSanctionTest {
     assertThat(StagedAttack.listSanctionedHosts(simulation))
         .isSubsetOf(StagedAttack.HOSTILE_DOMAINS);
     assertNoDisplacement(simulation);
+    return simulation;
   }
 
   /** The faults of the scenario {@code pauses-under-attack}, with three objects. */

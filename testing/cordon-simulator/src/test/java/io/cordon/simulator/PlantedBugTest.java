@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.cluster.proto.SplitRecord;
+import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Checkpoint;
@@ -57,7 +58,7 @@ class PlantedBugTest {
     }
   }
 
-  /** Runs a seed with lost disks in a cluster whose checkpoints settle without its learners. */
+  /** Erases the learner's disk in a cluster whose checkpoints settle without that learner. */
   public static final class LearnerSeedRunner implements LongFunction<String> {
     @Override
     public String apply(long seed) {
@@ -73,18 +74,24 @@ class PlantedBugTest {
                       .build())
               .build();
       Scenario scenario =
-          new Scenario(
-              seed,
-              cluster,
-              2,
-              List.of(FaultKind.EMPTY_DISK),
-              3_000,
-              1_000,
-              List.of(),
-              List.of(),
-              false);
+          new Scenario(seed, cluster, 2, List.of(), 0, 0, List.of(), List.of(), /* outage= */ true);
       CoreLogging.disableLogging();
-      return new Simulation(scenario, TraceOptions.SILENT).runScenario().getFailureKind();
+      Simulation simulation = new Simulation(scenario, TraceOptions.SILENT);
+      return simulation.runScenario(() -> eraseLearner(simulation)).getFailureKind();
+    }
+
+    /** The check of copies comes first, because a host without its learner is not ready either. */
+    private static void eraseLearner(Simulation simulation) {
+      simulation.cluster.startAll(simulation::createHandler);
+      simulation.waitUntilServing("the start", /* outage= */ false);
+      simulation.waitForCopies();
+      SimulatedHost host =
+          simulation.cluster.getHost(
+              simulation.getClusterState().getGroup(0).getCandidates(0).getHost());
+      host.eraseDisk();
+      host.restart();
+      simulation.waitForCopies();
+      simulation.waitUntilServing("the loss of the disk", /* outage= */ false);
     }
   }
 

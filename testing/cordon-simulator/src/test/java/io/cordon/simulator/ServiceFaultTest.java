@@ -102,9 +102,14 @@ class ServiceFaultTest {
         });
   }
 
-  /** The long checkpoint interval keeps the heights uncertified until the change is submitted. */
-  @Test
-  void anObjectThatRecoversBeforeTheChangeIsSubmittedLosesNoWriteWithAReceipt() {
+  /**
+   * The long checkpoint interval keeps the heights uncertified until the change is submitted. The
+   * command fences every copy. A learner that it misses becomes a member, which voids the change.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, ''", "false, .*with members that are not fenced.*"})
+  void anObjectThatRecoversBeforeTheChangeIsSubmittedLosesNoWriteWithAReceipt(
+      boolean fencesLearners, String errorPattern) {
     // A restart of more than f domains would change the view, which invalidates the change.
     simulation =
         createSimulation(
@@ -113,10 +118,16 @@ class ServiceFaultTest {
         simulation,
         _ -> {
           waitForCheckpoint();
-          AbandonHeights action = prepareChangeAndEndFault(Assumption.UNCAPTURED);
+          AbandonHeights action = injectFaultAndPrepareChange(1_500, Assumption.UNCAPTURED);
+          if (fencesLearners) {
+            List<Member> learners = simulation.getClusterState().getGroup(0).getCandidatesList();
+            RecoveryQueries.queryHosts(simulation, learners.stream().map(Member::getHost).toList());
+          }
+          simulation.faultyServices.clearFault();
+          restartMembers();
           simulation.runForMs(5_000);
           submitAbandonment(action);
-          assertThat(getLastChangeError()).isEmpty();
+          assertThat(getLastChangeError()).matches(errorPattern);
         });
   }
 
