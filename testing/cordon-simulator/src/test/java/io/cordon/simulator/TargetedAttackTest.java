@@ -14,14 +14,17 @@ class TargetedAttackTest {
   @ParameterizedTest
   @ValueSource(strings = {"lag-learners", "split-bundles+invalid-tags", "feign-overload"})
   void failsNoRequest(String behavior) {
-    assertThat(runAttack(behavior, List.of(2, 1), Attack.DEFAULT_LEARNERS).get("requests_failed")).isZero();
+    assertThat(runAttack(behavior, List.of(2, 1), Attack.DEFAULT_LEARNERS).get("requests_failed"))
+        .isZero();
   }
 
   @Test
   void aFeignedBacklogFailsNoRequest() {
     Map<String, Long> counts = runAttack("feign-backlog", List.of(2), Attack.DEFAULT_LEARNERS);
 
-    assertThat(counts.get("latency_max_ms")).as("latency of the blocked group").isGreaterThan(1_000);
+    assertThat(counts.get("latency_max_ms"))
+        .as("latency of the blocked group")
+        .isGreaterThan(1_000);
     assertThat(counts.get("requests_failed")).isZero();
   }
 
@@ -43,11 +46,11 @@ class TargetedAttackTest {
         .isZero();
   }
 
-  private static Map<String, Long> runAttack(String behavior, List<Integer> hostileMemberCounts, int copyCount) {
+  private static Map<String, Long> runAttack(
+      String behavior, List<Integer> hostileMemberCounts, int copyCount) {
     CoreLogging.disableLogging();
     Attack attack =
-        new Attack(behavior, 10, 1, 4, hostileMemberCounts, false, 2)
-            .withCopyCount(copyCount);
+        new Attack(behavior, 10, 1, 4, hostileMemberCounts, false, 2).withCopyCount(copyCount);
     RunResult result = new AttackSimulation(attack, TraceOptions.SILENT).runAttack();
     assertThat(result.failure()).as("%s", attack).isNull();
     return result.counts();
