@@ -162,6 +162,30 @@ class SubstitutionTest {
     assertThat(isMember(members.get(0))).isFalse();
   }
 
+  @Test
+  void aLaggingLearnerWithinItsBackoffReplacesAMissingMemberIfNoOtherIsLeft() {
+    driver = LogDriver.startGroupWithLearners(6, 1, 5, 1);
+    Member slow = driver.getMembers(0).get(0);
+    Member convicted = driver.getMembers(0).get(1);
+    driver.replicaLagMs = replica -> replica.getHost() == slow.getHost() ? 3_000 : 0;
+    complainAboutBlocking(slow, 6);
+    runLoad(6);
+    assertThat(isMember(slow)).isFalse();
+
+    driver.silentDomains.add(convicted.getDomain());
+    runLoad(5);
+
+    assertThat(isMember(convicted)).isFalse();
+    assertThat(isMember(slow)).isTrue();
+  }
+
+  private void runLoad(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      driver.orderBatch(0);
+      driver.runFor(900);
+    }
+  }
+
   private void reportUnresponsive(int domain) {
     driver
         .getPayload(domain)

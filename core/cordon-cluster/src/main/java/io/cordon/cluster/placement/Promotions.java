@@ -114,20 +114,28 @@ final class Promotions {
     }
     lagging.sort(Comparator.comparingLong(CandidateRecord.Builder::getReportedHeight).reversed());
     for (CandidateRecord.Builder learner : lagging) {
-      if (group.members.size() < group.placement.getTargetCount()
-          || (selectDisplaced(group, learner, ranking) instanceof MemberState member
-              && Demand.isWithholding(state, member))) {
+      if (acceptsLaggingLearner(group, learner, ranking)) {
         promoteCandidate(group, learner, ranking);
       }
     }
     waiting.sort(
-        Comparator.comparingLong(
-            learner -> ReturnBackoffs.getEndMs(group, learner.getMember().getDomain())));
+        Comparator.comparing(this::isLagging)
+            .thenComparingLong(
+                learner -> ReturnBackoffs.getEndMs(group, learner.getMember().getDomain())));
     for (CandidateRecord.Builder learner : waiting) {
-      if (!isLagging(learner) && Demand.computeDemand(state, group).vacancyCount() > 0) {
+      if (isLagging(learner)
+          ? acceptsLaggingLearner(group, learner, ranking)
+          : Demand.computeDemand(state, group).vacancyCount() > 0) {
         promoteCandidate(group, learner, ranking);
       }
     }
+  }
+
+  private boolean acceptsLaggingLearner(
+      GroupState group, CandidateRecord.Builder learner, List<Integer> ranking) {
+    return group.members.size() < group.placement.getTargetCount()
+        || (selectDisplaced(group, learner, ranking) instanceof MemberState member
+            && Demand.isWithholding(state, member));
   }
 
   /** Returns the learners that may replace a member without an offence, by rank. */
