@@ -233,8 +233,21 @@ final class LearnerPlanner {
     int copyCount = state.getCopyCount(group);
     int repairCount = lostDomains == null ? copyCount : lostDomains.getRepairCopyCount(group);
     return repairCount < copyCount
+            && countRecentCopies(group) >= state.getRequiredHolderCount(group)
         ? repairCount - group.placement.getTargetCount()
         : Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns the members, and the complete learners that have been caught up within repairDelayMs.
+   * An overload does not lower that number, but feigned transfers and reports of old heights do.
+   */
+  private long countRecentCopies(GroupState group) {
+    long oldestMs = state.getActiveMs() - state.timeouts.repairDelayMs;
+    return group.members.size()
+        + group.candidates.stream()
+            .filter(learner -> Candidates.isComplete(learner) && learner.getCaughtUpMs() > oldestMs)
+            .count();
   }
 
   /** Each will make a member a learner, so no worse-ranked domain needs a copy in its place. */
