@@ -22,6 +22,10 @@ final class HostMonitor {
   /** A host is alive, and a standby's report is current, for this long after a heartbeat. */
   private static final long FRESHNESS_MS = 1_000;
 
+  /** A short suspicion timeout must not make the gap between two heartbeats a silence. */
+  private static final long MIN_UNRESPONSIVE_MS =
+      2 * FeedSubscriber.HEARTBEAT_INTERVAL_MS + TICK_MS;
+
   private static final class HostRecord {
     boolean heard;
     long silenceMs;
@@ -94,10 +98,11 @@ final class HostMonitor {
    */
   List<HostReport> createUnresponsiveReports() {
     long timeoutMs = parameters.getSuspicionTimeoutMs();
+    long minSilenceMs = Math.max(timeoutMs / 4, MIN_UNRESPONSIVE_MS);
     List<HostReport> reports = new ArrayList<>();
     records.forEach(
         (host, record) -> {
-          if (record.heard && record.silenceMs >= timeoutMs / 4 && record.silenceMs < timeoutMs) {
+          if (record.heard && record.silenceMs >= minSilenceMs && record.silenceMs < timeoutMs) {
             reports.add(HostReport.newBuilder().setHost(host).setUnresponsive(true).build());
           }
         });

@@ -58,6 +58,22 @@ class HostMonitorTest {
     assertThat(monitor.createReports(roster, List.of(3))).containsExactly(createReport(false));
   }
 
+  @Test
+  void withTheShortestTimeoutAHostIsUnresponsiveOnlyAfterTwoMissedHeartbeats() {
+    HostMonitor shortMonitor =
+        new HostMonitor(
+            Limits.DEFAULT_PARAMETERS.toBuilder().setSuspicionTimeoutMs(800).build(), 0, 0);
+    shortMonitor.onHeartbeat(3, List.of());
+    while (nowMs < 2 * FeedSubscriber.HEARTBEAT_INTERVAL_MS) {
+      nowMs += HostMonitor.TICK_MS;
+      shortMonitor.advanceTime(roster, nowMs);
+      assertThat(shortMonitor.createUnresponsiveReports()).isEmpty();
+    }
+    shortMonitor.advanceTime(roster, nowMs + HostMonitor.TICK_MS);
+    assertThat(shortMonitor.createUnresponsiveReports())
+        .containsExactly(HostReport.newBuilder().setHost(3).setUnresponsive(true).build());
+  }
+
   private void runStandbys(long durationMs) {
     for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
       roster.getStandbys(0).forEach(standby -> monitor.onHeartbeat(standby, List.of()));
