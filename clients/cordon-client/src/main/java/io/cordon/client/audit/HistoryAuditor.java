@@ -54,7 +54,7 @@ public final class HistoryAuditor {
   /** Replaces the finding at {@code findingIndex} if a restore ends the vacancy. */
   private record PendingWarning(int findingIndex, Finding warning) {}
 
-  private record Candidate(int shard, int host) {}
+  private record Candidate(int shard, int host, long commitIndex) {}
 
   private final List<Finding> findings = new ArrayList<>();
   private final Map<Integer, View> views = new TreeMap<>();
@@ -97,8 +97,14 @@ public final class HistoryAuditor {
 
   private void applyRecord(ManagementRecord record) {
     switch (record.getEventCase()) {
-      case VIEW_CHANGE -> applyView(record.getViewChange().getView(), record.getLogTimeMs());
-      case CANDIDATE_CHANGE -> applyCandidate(record.getCandidateChange());
+      case VIEW_CHANGE -> {
+        applyView(record.getViewChange().getView(), record.getLogTimeMs());
+        record
+            .getViewChange()
+            .getRemovalsList()
+            .forEach(removal -> applyRemoval(removal.getMember(), record.getCommitIndex()));
+      }
+      case CANDIDATE_CHANGE -> applyCandidate(record.getCandidateChange(), record.getCommitIndex());
       case PURGATORY_CHANGE -> {
         PurgatoryChange change = record.getPurgatoryChange();
         change.getHostsList().forEach(host -> purgatory.set(host, change.getEntered()));
@@ -136,13 +142,26 @@ public final class HistoryAuditor {
     }
   }
 
-  private void applyCandidate(CandidateChange change) {
+  /**
+   * A candidate that joins and is removed in one commit is in no view. It keeps its copy only if
+   * that commit has made it a learner again.
+   */
+  private void applyRemoval(Member member, long commitIndex) {
+    if (candidates.get(member.getReplicaId()) instanceof Candidate candidate
+        && candidate.commitIndex() != commitIndex) {
+      candidates.remove(member.getReplicaId());
+    }
+  }
+
+  private void applyCandidate(CandidateChange change, long commitIndex) {
     Member candidate = change.getCandidate();
     if (change.getCancelled()) {
       candidates.remove(candidate.getReplicaId());
       return;
     }
-    candidates.put(candidate.getReplicaId(), new Candidate(change.getShard(), candidate.getHost()));
+    candidates.put(
+        candidate.getReplicaId(),
+        new Candidate(change.getShard(), candidate.getHost(), commitIndex));
     // Only a current member that becomes a learner on its own host can join again.
     if (views.get(change.getShard()) instanceof View view
         && Views.hasMember(view, candidate.getHost(), candidate.getReplicaId())) {

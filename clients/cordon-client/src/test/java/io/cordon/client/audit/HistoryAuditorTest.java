@@ -148,6 +148,23 @@ class HistoryAuditorTest {
   }
 
   @Test
+  void aCandidateThatJoinsAndIsRemovedInOneCommitOccupiesNoCapacity() {
+    addCandidate(1_000, createMember(8));
+    addRemovalWithoutJoin(2_000, createMember(8));
+    addCandidate(3_000, createMember(8).setReplicaId(99));
+    assertThat(listPromises(4_000)).isEmpty();
+  }
+
+  @Test
+  void aCandidateThatJoinsAndBecomesALearnerInOneCommitOccupiesCapacity() {
+    addCandidate(1_000, createMember(8));
+    addCandidate(2_000, createMember(8));
+    addRemovalWithoutJoin(2_000, createMember(8));
+    addCandidate(3_000, createMember(8).setReplicaId(99));
+    assertThat(listPromises(4_000)).containsExactly("capacity");
+  }
+
+  @Test
   void exclusionNeedsMoreThanFOtherDomains() {
     addExclusion(4, 0, 1);
     assertThat(listPromises(2_000)).isEmpty();
@@ -198,6 +215,17 @@ class HistoryAuditorTest {
     View.Builder view = View.newBuilder().setNumber(records.size()).setReplicaCount(4);
     Arrays.stream(hosts).forEach(host -> view.addMembers(createMember(host)));
     addRecord(timeMs, record -> record.getViewChangeBuilder().setView(view));
+  }
+
+  private void addCandidate(long timeMs, Member.Builder candidate) {
+    addRecord(timeMs, record -> record.getCandidateChangeBuilder().setCandidate(candidate));
+  }
+
+  private void addRemovalWithoutJoin(long timeMs, Member.Builder member) {
+    addView(timeMs, 0, 2, 4, 6);
+    ManagementRecord.Builder record = records.removeLast().toBuilder();
+    record.getViewChangeBuilder().addRemovalsBuilder().setMember(member);
+    records.add(record.build());
   }
 
   private void addPurgatory(long timeMs, boolean entered, Integer... hosts) {
