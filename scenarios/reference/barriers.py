@@ -1,6 +1,6 @@
 """HTTP barriers and result uploads between a trial's participants and its coordinator.
 
-The coordinator sends only release times and error messages. Each participant takes everything
+The coordinator sends only times and error messages. Each participant takes everything
 that it runs from its own command line.
 """
 
@@ -118,7 +118,7 @@ class BarrierServer(ThreadingHTTPServer):
 
 
 class BarrierHandler(BaseHTTPRequestHandler):
-    """Serves POST /TRIAL/PARTICIPANT/RESOURCE, for a barrier, `error` or a file name."""
+    """Serves POST /TRIAL/PARTICIPANT/RESOURCE, for a barrier, `clock`, `error` or a file name."""
 
     server: BarrierServer
     timeout = SOCKET_TIMEOUT_SECONDS
@@ -141,6 +141,8 @@ class BarrierHandler(BaseHTTPRequestHandler):
         self.server.record_request(name)
         if resource in self.server.arrivals:
             return self.server.record_arrival(resource, name)
+        if resource == "clock":
+            return HTTPStatus.OK, str(time.time_ns())
         if resource == "error":
             self.server.abort_trial(f"{name}: {self.rfile.read(byte_count).decode()}")
         else:
@@ -177,8 +179,14 @@ class BarrierClient:
         self.path = f"/{trial}/{name}/"
 
     def post_resource(self, resource: str, body: bytes = b"") -> str:
+        return self.post_timed_resource(resource, body)[0]
+
+    def post_timed_resource(self, resource: str, body: bytes = b"") -> tuple[str, int]:
+        """Also returns the Unix time in nanoseconds after the TCP handshake."""
         connection = http.client.HTTPConnection(*self.address, timeout=SOCKET_TIMEOUT_SECONDS)
         with contextlib.closing(connection):
+            connection.connect()
+            sent_ns = time.time_ns()
             connection.request("POST", self.path + resource, body)
             response = connection.getresponse()
             text = response.read().decode()
@@ -186,7 +194,7 @@ class BarrierClient:
             raise ConnectionRefusedError(text)
         if response.status != HTTPStatus.OK:
             raise TrialError(text)
-        return text
+        return text, sent_ns
 
     def wait_for_release(self, barrier: Barrier) -> int:
         """Returns the barrier's release time in Unix milliseconds."""

@@ -8,6 +8,7 @@ from argparse import Namespace
 from pathlib import Path
 
 from barriers import Barrier, TrialError, join_trial
+from clock_offset import convert_history, measure_clock_offset
 from trial_files import build_command, create_empty_directory, run_testkit
 
 UNLIMITED_READ_BACK = 2**31 - 1
@@ -62,14 +63,18 @@ def run_load(arguments: Namespace) -> int:
                     client.wait_for_release(Barrier.CONNECTED)
                 if not process.stdout.readline():
                     raise TrialError(f"load exited with {process.wait()} before it was ready")
-                process.stdin.write(f"{client.wait_for_release(Barrier.READY)}\n".encode())
+                first_offset = measure_clock_offset(client)
+                start_ms = client.wait_for_release(Barrier.READY)
+                process.stdin.write(f"{start_ms - first_offset.offset_ns // 1_000_000}\n".encode())
                 process.stdin.close()
                 wait_for_history(process, directory / "run.json")
             finally:
                 process.kill()
         if not (directory / "run.json").exists():
             raise TrialError(f"load exited with {process.returncode}")
-        with subprocess.Popen(["gzip", "--fast", directory / "history.jsonl"]):
-            client.wait_for_release(Barrier.FINISHED)
-        client.upload_files([directory / "run.json", directory / "history.jsonl.gz"])
+        last_offset = measure_clock_offset(client)
+        client.wait_for_release(Barrier.FINISHED)
+        history_file = directory / "history.jsonl.gz"
+        convert_history(directory / "history.jsonl", history_file, first_offset, last_offset)
+        client.upload_files([directory / "run.json", history_file])
     return 0
