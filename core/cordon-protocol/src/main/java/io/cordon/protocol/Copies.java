@@ -11,13 +11,17 @@ public final class Copies {
 
   /**
    * Returns the members and learners of a shard with {@code replicaCount} members. By default, any
-   * f domains leave enough copies to fill the group without a transfer.
+   * f domains leave enough copies to fill the group without a transfer. With {@code
+   * proof_free_copies} they also leave the f + 2 that a receipt needs.
    */
   public static int getCopyCount(Parameters parameters, int domainCount, int replicaCount) {
+    int maxFaulty = Quorums.getMaxFaulty(domainCount);
+    int correctCount =
+        Math.max(
+            Math.max(MIN_CORRECT_COPIES, replicaCount),
+            parameters.getProofFreeCopies() ? maxFaulty + 2 : 0);
     int copyCount =
-        parameters.getCopyCount() != 0
-            ? parameters.getCopyCount()
-            : Quorums.getMaxFaulty(domainCount) + Math.max(MIN_CORRECT_COPIES, replicaCount);
+        parameters.getCopyCount() != 0 ? parameters.getCopyCount() : maxFaulty + correctCount;
     return Math.max(replicaCount, Math.min(domainCount, copyCount));
   }
 

@@ -144,7 +144,8 @@ public record CertifiedSpec(
         .getAllFields()
         .forEach((field, value) -> fields.put(field.getName(), value));
     fields.remove("spare_count");
-    // The default follows the successor's shards.
+    // These follow the successor's shards.
+    fields.remove("proof_free_copies");
     fields.remove(
         "checkpoint_interval_ms",
         Limits.createDefaultParameters(countInitialShards()).getCheckpointIntervalMs());

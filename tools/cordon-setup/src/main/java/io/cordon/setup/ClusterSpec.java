@@ -1,6 +1,7 @@
 package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
@@ -43,6 +44,12 @@ public final class ClusterSpec {
    */
   public static final Parameters DEFAULT_PARAMETERS =
       Limits.DEFAULT_PARAMETERS.toBuilder().clearCheckpointIntervalMs().build();
+
+  /** The parameters that a spec can set. All are integers. */
+  public static final List<FieldDescriptor> PARAMETER_FIELDS =
+      Parameters.getDescriptor().getFields().stream()
+          .filter(field -> field.getNumber() != Parameters.PROOF_FREE_COPIES_FIELD_NUMBER)
+          .toList();
 
   static final String LOOPBACK_ADDRESS = "127.0.0.1";
   static final int DEFAULT_PORT = 7400;

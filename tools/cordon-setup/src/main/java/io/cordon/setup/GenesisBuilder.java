@@ -69,6 +69,7 @@ public final class GenesisBuilder {
     List<ObjectSpec> objects = builder.buildObjects();
     Membership membership = builder.buildMembership();
     List<ObjectSet> shards = builder.listShards(objects, membership);
+    Parameters parameters = builder.buildParameters(shards.size());
     Genesis genesis =
         Genesis.newBuilder()
             .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
@@ -77,8 +78,8 @@ public final class GenesisBuilder {
             .setConfirmedTimeMs(spec.confirmedTimeMs)
             .addAllRetiredKeys(spec.retiredKeys)
             .setSeed(Digests.computeDigest(Purpose.PLACEMENT, seedText))
-            .setParameters(builder.buildParameters(shards.size()))
-            .setMembership(builder.addDefaultCapacities(membership, objects, shards))
+            .setParameters(parameters)
+            .setMembership(builder.addDefaultCapacities(membership, parameters, objects, shards))
             .addAllShards(builder.buildShardSpecs(shards))
             .addAllObjects(objects)
             .addAllClients(builder.buildClients())
@@ -131,7 +132,9 @@ public final class GenesisBuilder {
     return layout.listShards(
         spec.shardCount > 0
             ? spec.shardCount
-            : layout.getDefaultShardCount(new Roster(membership), spec.parameters));
+            : layout.getDefaultShardCount(
+                new Roster(membership),
+                spec.parameters.toBuilder().setProofFreeCopies(true).build()));
   }
 
   private List<ShardSpec> buildShardSpecs(List<ObjectSet> shards) {
@@ -154,21 +157,25 @@ public final class GenesisBuilder {
   }
 
   private Parameters buildParameters(int shardCount) {
-    return spec.parameters.getCheckpointIntervalMs() > 0
-        ? spec.parameters
-        : spec.parameters.toBuilder()
-            .setCheckpointIntervalMs(
-                Limits.createDefaultParameters(shardCount).getCheckpointIntervalMs())
-            .build();
+    Parameters.Builder parameters =
+        spec.parameters.toBuilder().setProofFreeCopies(shardCount < spec.objectCount);
+    if (parameters.getCheckpointIntervalMs() == 0) {
+      parameters.setCheckpointIntervalMs(
+          Limits.createDefaultParameters(shardCount).getCheckpointIntervalMs());
+    }
+    return parameters.build();
   }
 
   /** A capacity counts objects. The default is a multiple of the largest shard. */
   private Membership addDefaultCapacities(
-      Membership membership, List<ObjectSpec> objects, List<ObjectSet> shards) {
+      Membership membership,
+      Parameters parameters,
+      List<ObjectSpec> objects,
+      List<ObjectSet> shards) {
     int copyCount =
         shards.stream()
             .map(shard -> objects.get(shard.getFirstObject()).getReplicaCount())
-            .mapToInt(count -> Copies.getCopyCount(spec.parameters, domainNames.size(), count))
+            .mapToInt(count -> Copies.getCopyCount(parameters, domainNames.size(), count))
             .sum();
     int maxObjectCount = shards.stream().mapToInt(ObjectSet::getObjectCount).max().orElseThrow();
     Roster roster = new Roster(membership);

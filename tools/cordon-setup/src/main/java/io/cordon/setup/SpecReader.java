@@ -281,7 +281,7 @@ public final class SpecReader {
     if (parameters == null) {
       return;
     }
-    List<FieldDescriptor> fields = Parameters.getDescriptor().getFields();
+    List<FieldDescriptor> fields = ClusterSpec.PARAMETER_FIELDS;
     parameters.checkKeys(fields.stream().map(FieldDescriptor::getName).toList());
     Parameters.Builder builder = spec.parameters.toBuilder();
     for (FieldDescriptor field : fields) {

@@ -7,6 +7,7 @@ import io.cordon.protocol.Copies;
 import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Genesis;
+import io.cordon.protocol.proto.Parameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,11 +44,22 @@ class ShardLayoutTest {
   @Test
   void theDefaultFollowsTheHostsThatCanHoldReplicas() {
     assertThat(countDefaultShards(ClusterSpec.createLoopback(40, 10, 300, List.of(7), 1)))
-        .isEqualTo(
-            ShardLayout.computeTargetShardCount(
-                40 * 7, Copies.getCopyCount(Limits.DEFAULT_PARAMETERS, 40, 7)));
+        .isEqualTo(20);
     assertThat(countDefaultShards(ClusterSpec.createLoopback(40, 10, 3, List.of(7), 1)))
         .isEqualTo(3);
+  }
+
+  @Test
+  void objectsThatShareShardsHaveEnoughCopiesToNeedNoProofUnderAttack() {
+    ClusterSpec spec = ClusterSpec.createLoopback(40, 1, 300, List.of(7), 1);
+    Parameters grouped = GenesisBuilder.buildGenesis(spec).genesis().getParameters();
+    Parameters isolated =
+        GenesisBuilder.buildGenesis(spec.setShardCount(300)).genesis().getParameters();
+
+    assertThat(Copies.getCopyCount(grouped, 40, 7)).isEqualTo(28);
+    assertThat(Copies.getCopyCount(grouped, 46, 7)).isEqualTo(32);
+    assertThat(Copies.getCopyCount(grouped, 13, 7)).isEqualTo(11);
+    assertThat(Copies.getCopyCount(isolated, 40, 7)).isEqualTo(20);
   }
 
   @Test

@@ -264,11 +264,11 @@ public final class Scenario {
     overrides.forEach(
         (name, value) -> {
           FieldDescriptor field = Parameters.getDescriptor().findFieldByName(name);
-          if (field == null || value < 0) {
+          if (field == null || !ClusterSpec.PARAMETER_FIELDS.contains(field) || value < 0) {
             throw new InputException(
                 "--parameter needs a value from 0 and one of the names %s, got %s=%d"
                     .formatted(
-                        Parameters.getDescriptor().getFields().stream()
+                        ClusterSpec.PARAMETER_FIELDS.stream()
                             .map(FieldDescriptor::getName)
                             .toList(),
                         name,
