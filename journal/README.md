@@ -28,6 +28,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Mass replacement with learners](mass-replacement.md)
 - [Placement of shards, and repair by need](repair-by-need.md)
 - [Substitution before sanctions](substitution.md)
+- [Simulator failures after shards and substitutions](simulator-after-shards.md)
 - [Balancing by load](balancing.md)
 - [Block-signed checkpoint reports](block-signed-reports.md)
 - [Replica ids, copies and what must be durable](replica-identity-and-recovery.md)

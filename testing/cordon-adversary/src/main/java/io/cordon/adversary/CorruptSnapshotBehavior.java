@@ -1,12 +1,15 @@
 package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Batch;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ChunkReply;
 import io.cordon.replica.proto.TransferMessage;
+import java.util.List;
 
 /**
  * Corrupts every state chunk, order entry, batch and log snapshot that a correct host fetches. It
@@ -23,7 +26,21 @@ final class CorruptSnapshotBehavior implements Behavior {
 
   @Override
   public void start() {
-    attack.repeatAction(DRAIN_INTERVAL_MS, () -> SteerPlacementBehavior.toggleDraining(attack));
+    attack.repeatAction(DRAIN_INTERVAL_MS, this::toggleDraining);
+  }
+
+  /**
+   * The first of several hostile members drains last, so that it is a source for the others'
+   * successors. A paced download of few chunks asks only the first members of the view.
+   */
+  private void toggleDraining() {
+    for (Member self : attack.listOwnMembers()) {
+      List<Member> hostile = attack.listHostileMembers(ReplicaIds.getShard(self.getReplicaId()));
+      if (hostile.size() > 1 && hostile.getFirst().equals(self)) {
+        return;
+      }
+    }
+    SteerPlacementBehavior.toggleDraining(attack);
   }
 
   @Override

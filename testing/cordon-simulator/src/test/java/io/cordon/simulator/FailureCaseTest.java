@@ -6,8 +6,13 @@ import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.proto.Cause;
+import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
+import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Parameters;
+import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.Channel;
@@ -15,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,33 +49,70 @@ class FailureCaseTest {
         });
   }
 
-  /** The other four members cannot give a receipt, so the three block the object meanwhile. */
   @ParameterizedTest
   @ValueSource(ints = {20, 60, 100})
-  void pauseOfThreeMembersOfSevenForTwoSecondsRemovesNone(int roundIntervalMs) {
-    TestCluster cluster =
+  void pauseOfThreeMembersOfSevenForTwoSecondsRemovesNoneWithoutLearners(int roundIntervalMs) {
+    runUnderLoad(
+        createGroupOfSeven(roundIntervalMs, Attack.NO_LEARNERS),
+        simulation -> {
+          View view = simulation.getClusterState().getGroup(0).getView();
+          pauseMembersInTurn(simulation);
+          assertThat(simulation.getClusterState().getGroup(0).getView()).isEqualTo(view);
+        });
+  }
+
+  /** Members and learners may exchange their roles, under their replica ids. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 100})
+  void pauseOfThreeMembersOfSevenForTwoSecondsCausesNoSanctionOrTransfer(int roundIntervalMs) {
+    runUnderLoad(
+        createGroupOfSeven(roundIntervalMs, Attack.DEFAULT_LEARNERS),
+        simulation -> {
+          List<Long> replicaIds = listReplicaIds(simulation);
+          pauseMembersInTurn(simulation);
+          assertThat(listReplicaIds(simulation)).isEqualTo(replicaIds);
+          assertThat(simulation.monitor.getLog().getRecords())
+              .noneMatch(ManagementRecord::hasPurgatoryChange)
+              .noneMatch(record -> record.getCandidateChange().getCancelled())
+              .flatMap(record -> record.getViewChange().getRemovalsList())
+              .map(Removal::getCause)
+              .isSubsetOf(Cause.CAUSE_SUBSTITUTED, Cause.CAUSE_DISPLACED);
+        });
+  }
+
+  private static Simulation createGroupOfSeven(int roundIntervalMs, int copyCount) {
+    Parameters parameters =
+        PARAMETERS.toBuilder().setRoundIntervalMs(roundIntervalMs).setCopyCount(copyCount).build();
+    return createSimulation(
         TestCluster.newBuilder()
             .setDomains(13, 1)
             .setObjects(1, 7)
-            .setParameters(PARAMETERS.toBuilder().setRoundIntervalMs(roundIntervalMs).build())
-            .build();
-    runUnderLoad(
-        createSimulation(cluster),
-        simulation -> {
-          View view = simulation.getClusterState().getGroup(0).getView();
-          for (int firstIndex = 0; firstIndex <= 4; firstIndex += 2) {
-            List<SimulatedHost> hosts =
-                view.getMembersList().subList(firstIndex, firstIndex + 3).stream()
-                    .map(member -> simulation.cluster.getHost(member.getHost()))
-                    .toList();
-            hosts.forEach(SimulatedHost::pause);
-            simulation.runForMs(2_000);
-            hosts.forEach(SimulatedHost::resume);
-            simulation.runForMs(20_000);
-          }
-          assertThat(simulation.getClusterState().getGroup(0).getView()).isEqualTo(view);
-          assertThat(simulation.workload.getFailedCount()).isZero();
-        });
+            .setParameters(parameters)
+            .build());
+  }
+
+  /** The other four members cannot give a receipt, so the three block the object meanwhile. */
+  private static void pauseMembersInTurn(Simulation simulation) {
+    for (int firstIndex = 0; firstIndex <= 4; firstIndex += 2) {
+      List<SimulatedHost> hosts =
+          StagedAttack.listMembers(simulation, 0).subList(firstIndex, firstIndex + 3).stream()
+              .map(member -> simulation.cluster.getHost(member.getHost()))
+              .toList();
+      hosts.forEach(SimulatedHost::pause);
+      simulation.runForMs(2_000);
+      hosts.forEach(SimulatedHost::resume);
+      simulation.runForMs(20_000);
+    }
+    assertThat(simulation.workload.getFailedCount()).isZero();
+  }
+
+  private static List<Long> listReplicaIds(Simulation simulation) {
+    Group group = simulation.getClusterState().getGroup(0);
+    return Stream.concat(
+            group.getView().getMembersList().stream(), group.getCandidatesList().stream())
+        .map(Member::getReplicaId)
+        .sorted()
+        .toList();
   }
 
   @Test
