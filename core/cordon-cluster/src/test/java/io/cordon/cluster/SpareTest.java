@@ -2,6 +2,7 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.Views;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.Group;
@@ -41,8 +42,9 @@ class SpareTest {
     Member spare = getSpare();
     driver.transferMs = 3_000;
     driver.silentDomains.add(driver.getMemberDomains(0).getFirst());
-    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 5_000);
+    driver.runUntil(() -> !driver.getRemovalCauses().isEmpty(), 1_500);
     assertThat(driver.getMembers(0)).anyMatch(m -> m.getReplicaId() == spare.getReplicaId());
+    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 3_500);
     assertThat(getSpare().getDomain()).isEqualTo(driver.getRanking(0).get(REPLICA_COUNT + 1));
   }
 
@@ -161,6 +163,25 @@ class SpareTest {
       assertThat(getSpare()).isEqualTo(spare);
     }
     assertThat(getGroup().getView().getNumber()).isZero();
+  }
+
+  /** Only the domain whose member is not substituted can pay for an early spare. */
+  @Test
+  void domainsThatPauseRepeatedlyCauseOneEarlySpareInFiveMinutesDespiteSubstitutions() {
+    List<Member> holders = Views.listHolders(getGroup());
+    driver.transferMs = 3_000;
+    // The number of new copies during each silence, and the time after it.
+    for (int[] step : new int[][] {{1, 10_000}, {0, 280_000}, {0, 10_000}, {1, 10_000}}) {
+      int firstRecord = driver.records.size();
+      driver.silentDomains.addAll(driver.getMemberDomains(0).subList(0, 2));
+      driver.runFor(2_000);
+      driver.silentDomains.clear();
+      driver.runFor(step[1]);
+      assertThat(Placements.listNewCandidates(driver, firstRecord)).hasSize(step[0]);
+      assertThat(Views.listHolders(getGroup()))
+          .extracting(Member::getReplicaId)
+          .hasSameElementsAs(holders.stream().map(Member::getReplicaId).toList());
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Views;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Cause;
@@ -41,6 +42,7 @@ class SuspicionTest {
     assertThat(driver.effects.records())
         .extracting(record -> record.getPurgatoryChange().getCause())
         .containsOnlyOnce(Cause.CAUSE_DOMAIN_SILENT);
+    assertOnlyTheDomainHasLostItsMember();
   }
 
   @Test
@@ -56,6 +58,7 @@ class SuspicionTest {
     assertThat(driver.effects.records())
         .extracting(record -> record.getPurgatoryChange().getCause())
         .containsOnlyOnce(Cause.CAUSE_DOMAIN_SILENT);
+    assertOnlyTheDomainHasLostItsMember();
   }
 
   @Test
@@ -67,6 +70,18 @@ class SuspicionTest {
     driver.runFor(10_000);
 
     assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.getRemovalCauses())
+        .containsExactly(Cause.CAUSE_SUBSTITUTED, Cause.CAUSE_DISPLACED);
+    assertThat(driver.getMemberDomains(0)).contains(domain);
+  }
+
+  /** The member was substituted before the conviction, which then retires its learner. */
+  private void assertOnlyTheDomainHasLostItsMember() {
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_SUBSTITUTED);
+    assertThat(driver.getPurgatoryHosts())
+        .isEqualTo(driver.clusterState.getRoster().getActiveHosts(domain));
+    assertThat(Views.listHolders(driver.clusterState.getGroup(0)))
+        .noneMatch(holder -> holder.getDomain() == domain);
   }
 
   @Test

@@ -26,12 +26,14 @@ class SiteLossTest {
     final Set<Set<Integer>> connections = new HashSet<>();
     long messageCount;
     long byteCount;
+    long endorsementMessageCount;
 
     @Override
     public boolean acceptMessage(int sender, int receiver, Channel channel, ByteString message) {
       if (sender != receiver) {
         connections.add(Set.of(sender, receiver));
         messageCount++;
+        endorsementMessageCount += channel == Channel.ENDORSEMENT ? 1 : 0;
         byteCount += message.size();
       }
       return true;
@@ -97,6 +99,7 @@ class SiteLossTest {
 
           assertThat(after.messageCount).isLessThan(before.messageCount * 11 / 10);
           assertThat(after.byteCount).isLessThan(before.byteCount * 11 / 10);
+          assertThat(after.endorsementMessageCount).as("messages of endorsers").isZero();
           assertThat((long) after.connections.size())
               .as("new connections")
               .isLessThanOrEqualTo(lostRoleCount * DOMAIN_COUNT);

@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Payload;
@@ -23,15 +24,7 @@ class StallingLearnerTest {
 
   private static final int CHECKPOINT_INTERVAL_MS = 200;
 
-  private final RankedCluster cluster =
-      new RankedCluster(
-          RankedCluster.createBuilder(13, 5)
-              .setParameters(
-                  RankedCluster.PARAMETERS.toBuilder()
-                      .setRoundIntervalMs(100)
-                      .setCheckpointIntervalMs(CHECKPOINT_INTERVAL_MS)
-                      .build()),
-          IntStream.range(5, 9));
+  private RankedCluster cluster = createCluster(RankedCluster.PARAMETERS.toBuilder());
 
   @Test
   void learnersThatNeverReportStopNothingWhileNoCheckpointCanSettle() {
@@ -93,6 +86,25 @@ class StallingLearnerTest {
           withholdEndorsements();
           assertProofsEnd();
         });
+  }
+
+  /** Ten copies are 2f + 2, so the correct ones make a receipt. */
+  @Test
+  void learnersThatNeitherVoteNorEndorseCauseNoProofsWithTenCopies() {
+    cluster = createCluster(RankedCluster.PARAMETERS.toBuilder().setCopyCount(10));
+    cluster.runSteps(
+        () -> {
+          withholdEndorsements();
+          assertProofsEnd();
+          cluster.assertNoFailureSince(0);
+        });
+  }
+
+  private static RankedCluster createCluster(Parameters.Builder parameters) {
+    parameters.setRoundIntervalMs(100).setCheckpointIntervalMs(CHECKPOINT_INTERVAL_MS);
+    return new RankedCluster(
+        RankedCluster.createBuilder(13, 5).setParameters(parameters.build()),
+        IntStream.range(5, 9));
   }
 
   private void assertProofsEnd() {

@@ -1,5 +1,7 @@
 package io.cordon.client.audit;
 
+import io.cordon.protocol.proto.ViewChange;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CandidateChange;
@@ -56,10 +58,16 @@ public final class HistoryAuditor {
 
   private record Candidate(int shard, int host, long commitIndex) {}
 
+  private record Location(int shard, int host) {}
+
+  private static final Set<Cause> DEMOTION_CAUSES =
+      Set.of(Cause.CAUSE_SUBSTITUTED, Cause.CAUSE_DISPLACED);
+
   private final List<Finding> findings = new ArrayList<>();
   private final Map<Integer, View> views = new TreeMap<>();
   private final Map<Integer, Deque<Vacancy>> vacancies = new TreeMap<>();
   private final Map<Long, Candidate> candidates = new TreeMap<>();
+  private final Map<Long, Location> demotedMembers = new TreeMap<>();
   private final Set<Long> joinedReplicaIds = new HashSet<>();
   private final Set<Long> startedInPurgatory = new HashSet<>();
   private final BitSet purgatory = new BitSet();
@@ -97,13 +105,7 @@ public final class HistoryAuditor {
 
   private void applyRecord(ManagementRecord record) {
     switch (record.getEventCase()) {
-      case VIEW_CHANGE -> {
-        applyView(record.getViewChange().getView(), record.getLogTimeMs());
-        record
-            .getViewChange()
-            .getRemovalsList()
-            .forEach(removal -> applyRemoval(removal.getMember(), record.getCommitIndex()));
-      }
+      case VIEW_CHANGE -> applyViewChange(record);
       case CANDIDATE_CHANGE -> applyCandidate(record.getCandidateChange(), record.getCommitIndex());
       case PURGATORY_CHANGE -> {
         PurgatoryChange change = record.getPurgatoryChange();
@@ -157,6 +159,7 @@ public final class HistoryAuditor {
     Member candidate = change.getCandidate();
     if (change.getCancelled()) {
       candidates.remove(candidate.getReplicaId());
+      demotedMembers.remove(candidate.getReplicaId());
       return;
     }
     candidates.put(
@@ -165,11 +168,24 @@ public final class HistoryAuditor {
     // Only a current member that becomes a learner on its own host can join again.
     if (views.get(change.getShard()) instanceof View view
         && Views.hasMember(view, candidate.getHost(), candidate.getReplicaId())) {
-      joinedReplicaIds.remove(candidate.getReplicaId());
+      demotedMembers.put(
+          candidate.getReplicaId(), new Location(change.getShard(), candidate.getHost()));
     }
     if (purgatory.get(candidate.getHost())) {
       startedInPurgatory.add(candidate.getReplicaId());
     }
+  }
+
+  /** Only a substituted or displaced member keeps its id as a learner. */
+  private void applyViewChange(ManagementRecord record) {
+    ViewChange change = record.getViewChange();
+    change.getRemovalsList().stream()
+        .filter(removal -> !DEMOTION_CAUSES.contains(removal.getCause()))
+        .forEach(removal -> demotedMembers.remove(removal.getMember().getReplicaId()));
+    applyView(change.getView(), record.getLogTimeMs());
+    change
+        .getRemovalsList()
+        .forEach(removal -> applyRemoval(removal.getMember(), record.getCommitIndex()));
   }
 
   private void applyView(View view, long logTimeMs) {
@@ -214,7 +230,9 @@ public final class HistoryAuditor {
     } else if (startedInPurgatory.contains(replicaId)) {
       addFinding("P2", view.getShard(), join + " but was started in purgatory");
     }
-    if (!joinedReplicaIds.add(replicaId)) {
+    boolean wasDemoted =
+        new Location(view.getShard(), member.getHost()).equals(demotedMembers.remove(replicaId));
+    if (!joinedReplicaIds.add(replicaId) && !wasDemoted) {
       addFinding("P2", view.getShard(), join + " with an id that was used before");
     }
   }

@@ -2,6 +2,7 @@ package io.cordon.client.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.proto.Cause;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -179,6 +180,55 @@ class HistoryAuditorTest {
     assertThat(listPromises(2_000)).containsExactly("P4");
     addView(1_000, 0, 2, 4);
     assertThat(listPromises(2_000)).isEmpty();
+  }
+
+  @Test
+  void aDemotedMemberJoinsAgainOnceUnderItsId() {
+    demoteMember(Cause.CAUSE_SUBSTITUTED);
+    addView(2_000, 0, 2, 4, 6);
+    assertThat(listPromises(2_000)).isEmpty();
+
+    addView(3_000, 0, 2, 4, 9);
+    addView(4_000, 0, 2, 4, 6);
+    assertThat(listPromises(4_000)).containsExactly("P2");
+  }
+
+  @Test
+  void aConvictedMemberDoesNotJoinAgainUnderItsId() {
+    demoteMember(Cause.CAUSE_COMPLAINTS);
+    addView(2_000, 0, 2, 4, 6);
+    assertThat(listPromises(2_000)).containsExactly("P2");
+  }
+
+  @Test
+  void aDemotedMemberThatWasCancelledDoesNotJoinAgainUnderItsId() {
+    demoteMember(Cause.CAUSE_SUBSTITUTED);
+    addRecord(
+        1_500,
+        record ->
+            record.getCandidateChangeBuilder().setCandidate(createMember(6)).setCancelled(true));
+    addRecord(1_600, record -> record.getCandidateChangeBuilder().setCandidate(createMember(6)));
+    addView(2_000, 0, 2, 4, 6);
+    assertThat(listPromises(2_000)).containsExactly("P2");
+  }
+
+  @Test
+  void theIdOfADemotedMemberDoesNotJoinOnAnotherHost() {
+    demoteMember(Cause.CAUSE_SUBSTITUTED);
+    addView(2_000, 0, 2, 4, 6);
+    ManagementRecord.Builder join = records.removeLast().toBuilder();
+    join.getViewChangeBuilder().getViewBuilder().getMembersBuilder(3).setHost(7);
+    records.add(join.build());
+    assertThat(listPromises(2_000)).containsExactly("P2");
+  }
+
+  /** Makes the member on host 6 a candidate, and replaces it with one on host 8. */
+  private void demoteMember(Cause cause) {
+    addRecord(1_000, record -> record.getCandidateChangeBuilder().setCandidate(createMember(6)));
+    addView(1_000, 0, 2, 4, 8);
+    ManagementRecord.Builder change = records.removeLast().toBuilder();
+    change.getViewChangeBuilder().addRemovalsBuilder().setMember(createMember(6)).setCause(cause);
+    records.add(change.build());
   }
 
   private List<String> listPromises(long endTimeMs) {

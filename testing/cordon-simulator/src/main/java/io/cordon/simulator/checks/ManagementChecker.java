@@ -1,5 +1,6 @@
 package io.cordon.simulator.checks;
 
+import io.cordon.protocol.proto.Cause;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.suspicion.Restarts;
@@ -80,6 +81,11 @@ final class ManagementChecker implements ReferenceLog.Listener {
 
   private void checkRecord(ManagementRecord record) {
     if (record.hasViewChange()) {
+      // Only a substituted or displaced member keeps its id as a learner.
+      record.getViewChange().getRemovalsList().stream()
+          .filter(removal -> removal.getCause() != Cause.CAUSE_SUBSTITUTED)
+          .filter(removal -> removal.getCause() != Cause.CAUSE_DISPLACED)
+          .forEach(removal -> usedReplicaIds.add(removal.getMember().getReplicaId()));
       checkView(record.getViewChange().getView(), /* isInitial= */ record.getCommitIndex() == 0);
     } else if (record.hasCandidateChange()) {
       recordCandidate(record.getCandidateChange());

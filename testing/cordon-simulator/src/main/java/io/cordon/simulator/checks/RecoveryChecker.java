@@ -207,18 +207,14 @@ public final class RecoveryChecker {
                         && status.getExecutedHeight() >= headHeight);
   }
 
-  /** A learner leaves the capacity for one member of any shard free. */
+  /** Without listed shards, a learner leaves the capacity for one member free. */
   private boolean canTakeLearner(SimulatedHost host, View view) {
-    int maxObjectCount =
-        state.listGroups().stream()
-            .mapToInt(group -> ManagementChecker.countObjects(group.getView()))
-            .max()
-            .orElseThrow();
+    int reservedCount = identity.hasObjectDirectories() ? 0 : 1;
     return isAvailable(host)
         && !Placement.isDedicatedStandby(state.getRoster(), host.getIndex())
         && ManagementChecker.countReplicas(state, host.getIndex())
                 + ManagementChecker.countObjects(view)
-                + maxObjectCount
+                + reservedCount
             <= state.getRoster().getHost(host.getIndex()).getCapacity();
   }
 
