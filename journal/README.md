@@ -142,6 +142,7 @@ Each entry records one decision or check, with its options and measurements as t
 
 - [Review of changed tests and of batch abandonment](changed-tests.md)
 - [Review of the tests that changed since 0.3.0](changed-tests-review.md)
+- [Review of the tests that changed since 0.5.0, and of the remaining known issues](review-of-changed-tests.md)
 - [Model review of the design and the manual](design-review.md)
 - [Model review of the architecture page, unused code and the documented commands](manual-review.md)
 - [Independent checks of 0.4.0](independent-checks.md)

@@ -2,9 +2,9 @@ package io.cordon.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.protocol.Views;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;

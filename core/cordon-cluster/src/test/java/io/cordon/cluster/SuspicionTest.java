@@ -3,9 +3,9 @@ package io.cordon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.Views;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;

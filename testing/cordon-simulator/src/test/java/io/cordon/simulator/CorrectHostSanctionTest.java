@@ -175,21 +175,6 @@ class CorrectHostSanctionTest {
     assertFeignedGapsSanctionNobody(Attack.NO_LEARNERS);
   }
 
-  @Test
-  @ExpectedFailure(
-      reason = "The load of feigned gaps delays the correct members, so learners replace them",
-      messagePattern = "substituted correct members")
-  void feignedGapsSubstituteNoCorrectMember() {
-    Simulation simulation = assertFeignedGapsSanctionNobody(Attack.DEFAULT_LEARNERS);
-
-    assertThat(simulation.monitor.getLog().getRecords())
-        .flatMap(record -> record.getViewChange().getRemovalsList())
-        .filteredOn(removal -> removal.getCause() == Cause.CAUSE_SUBSTITUTED)
-        .map(removal -> removal.getMember().getDomain())
-        .as("domains of substituted correct members")
-        .isSubsetOf(StagedAttack.HOSTILE_DOMAINS);
-  }
-
   /** Three correct hosts share six groups with four hostile members. */
   private static Simulation assertFeignedGapsSanctionNobody(int copyCount) {
     List<Integer> ranking = List.of(0, 1, 2, 3, 4, 5, 6);

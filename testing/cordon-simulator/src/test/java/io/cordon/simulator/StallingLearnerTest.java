@@ -2,9 +2,9 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.protocol.proto.Parameters;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.proto.Join;
+import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import java.util.HashSet;

@@ -1,10 +1,9 @@
 package io.cordon.client.audit;
 
-import io.cordon.protocol.proto.ViewChange;
-import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CandidateChange;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Corroborator;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
@@ -15,6 +14,7 @@ import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.View;
+import io.cordon.protocol.proto.ViewChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

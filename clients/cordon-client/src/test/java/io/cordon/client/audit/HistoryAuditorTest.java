@@ -2,8 +2,8 @@ package io.cordon.client.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.protocol.proto.Cause;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;

@@ -1,12 +1,12 @@
 package io.cordon.simulator.checks;
 
-import io.cordon.protocol.proto.Cause;
 import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.CandidateChange;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
