@@ -1,6 +1,6 @@
 # Review of the tests that changed since 0.5.0, and of the remaining known issues
 
-The reviewer is a model that wrote none of these tests or arguments. It read the differences from c2dc3db7 to 8eeaaa39, without the renames. A verdict is from reading, unless it names a run.
+The reviewer is a model that wrote none of these tests or arguments. It read the differences from c2dc3db7 to a3fc5443, without the renames. A verdict is from reading, unless it names a run.
 
 ## Tests that had become weaker
 
@@ -38,6 +38,8 @@ The reviewer is a model that wrote none of these tests or arguments. It read the
 | `ServiceFaultTest`, a recovery before the change | It fences learners, as the command does. The earlier steps remain as a case in which the change is refused. Both check the writes. |
 | `PlantedBugTest`, a learner's lost disk | A scripted loss replaces random ones. The bug must still be detected, and the run without it must pass. |
 | `WithholdDataBehavior`; the load machines' clocks | The adversary also withholds in probes. Histories are converted to one clock, and the allowance stays 10 ms. |
+| `FailureCaseTest`, a pause of three members | The unchanged view is required without learners. With them, the same ids remain, with no sanction or transfer. |
+| `CorruptSnapshotBehavior` | One hostile member drains last, so that a paced download still asks a forger |
 | The [four other changes of checkers](simulating-splits.md#mistakes-of-the-tests) | They apply only to splits and restores, which 0.5.0's seeds lack |
 | `BackupIT`, `ChangefeedIT`, `IndexAndArchiveIT`, `DistributedRunIT` | They run on shards now, the default. So they no longer cover an upgraded cluster's layout, which `bin/upgrade-trial` does. |
 
