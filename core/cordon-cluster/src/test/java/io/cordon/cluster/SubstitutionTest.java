@@ -179,6 +179,28 @@ class SubstitutionTest {
     assertThat(isMember(slow)).isTrue();
   }
 
+  @Test
+  void aLearnerThatLagsTooMuchForTheRequestedJoinReplacesAMissingMemberAfterOneAttempt() {
+    driver = LogDriver.startGroupWithLearners(6, 1, 5, 1);
+    Member slow = driver.getMembers(0).get(0);
+    Member convicted = driver.getMembers(0).get(1);
+    driver.replicaLagMs = replica -> replica.getHost() == slow.getHost() ? 3_000 : 0;
+    driver
+        .getPayload(slow.getDomain())
+        .addHostReportsBuilder()
+        .setHost(slow.getHost())
+        .setUnresponsive(true);
+    driver.runUntil(() -> !isMember(slow), 200);
+    driver.joinFilter = learner -> learner.getHost() != convicted.getHost();
+    driver.getPayload(convicted.getDomain()).addResignedReplicaIds(convicted.getReplicaId());
+    driver.applyCommit();
+    assertThat(driver.getMembers(0)).hasSize(4);
+
+    runLoad(6);
+
+    assertThat(isMember(slow)).isTrue();
+  }
+
   private void runLoad(int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       driver.orderBatch(0);

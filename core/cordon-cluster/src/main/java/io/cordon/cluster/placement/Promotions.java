@@ -184,13 +184,20 @@ final class Promotions {
   private boolean isPromotable(GroupState group, CandidateRecord.Builder learner) {
     int domain = learner.getMember().getDomain();
     long nowMs = state.getActiveMs();
-    return !Candidates.pinsCheckpoint(learner)
+    return (!Candidates.pinsCheckpoint(learner) || hasMissedJoin(learner))
         && (!isLagging(learner)
             || learner.getLastReportMs()
                 > Math.max(learner.getCaughtUpMs(), nowMs - state.timeouts.progressMs))
         && state.domains.get(domain).getLastHeardMs() >= nowMs - joins.getMaxLagMs()
         && nowMs >= state.hosts.get(learner.getMember().getHost()).getUnresponsiveEndMs()
         && !Penalties.isIneligible(state, group, domain);
+  }
+
+  /** A learner that lags sends no join, so the group waits for one only during the attempt. */
+  private boolean hasMissedJoin(CandidateRecord.Builder learner) {
+    return state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && learner.getState() == State.OVERDUE
+        && isLagging(learner);
   }
 
   private boolean isLagging(CandidateRecord.Builder learner) {
