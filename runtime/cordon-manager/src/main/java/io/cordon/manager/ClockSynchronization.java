@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cordon.protocol.files.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -102,10 +103,11 @@ final class ClockSynchronization {
     }
   }
 
+  /** A file whose content is not ASCII is damaged, and counts as missing: it names no boot. */
   private Optional<String> readBootId() throws IOException {
     try {
-      return Optional.of(new String(Files.readAllBytes(bootIdFile), US_ASCII));
-    } catch (NoSuchFileException _) {
+      return Optional.of(Files.readString(bootIdFile, US_ASCII));
+    } catch (NoSuchFileException | CharacterCodingException _) {
       return Optional.empty();
     }
   }

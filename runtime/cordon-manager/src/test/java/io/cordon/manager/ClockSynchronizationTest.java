@@ -29,6 +29,15 @@ class ClockSynchronizationTest {
   }
 
   @Test
+  void aDamagedFileIsNoReboot() throws IOException {
+    Files.write(directory.resolve(ClockSynchronization.FILE_NAME), new byte[] {'f', ~'i', 'r'});
+
+    assertThat(startsAtOnce(new KernelClock("first", false))).isTrue();
+    createSynchronization(new KernelClock("first", false)).startRecording(TERMINATED);
+    assertThat(startsAtOnce(new KernelClock("second", false))).isFalse();
+  }
+
+  @Test
   void theInitialErrorOfNtpdIsNoSynchronizationAtAnyAge() {
     for (long ageSeconds = 0; ageSeconds < 40_000; ageSeconds++) {
       assertThat(KernelClock.isMeasuredError(Math.min(16_000_000, 16 + 500 * ageSeconds)))
