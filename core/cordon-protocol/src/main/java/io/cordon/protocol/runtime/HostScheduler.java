@@ -61,7 +61,7 @@ public final class HostScheduler {
   static final long SLICE_US = 4_000;
 
   /** Under a flood, the machine spent four times as much on unsolicited traffic as was charged. */
-  private static final int SATURATED_RATE_DIVISOR = 4;
+  private static final int SATURATED_COST_FACTOR = 4;
 
   private static final long SOURCE_QUANTUM_US = 1_000;
   private static final long EXCESS_POLL_INTERVAL_MS = 20;
@@ -93,7 +93,6 @@ public final class HostScheduler {
   private final TokenBucket excessAllowance;
   private final Set<Workload> saturatedWorkloads = EnumSet.noneOf(Workload.class);
   private int domainCount;
-  private int rateDivisor = 1;
   private long addedCostUs;
   private boolean chargingNetworkCosts;
   private boolean sliceScheduled;
@@ -121,8 +120,8 @@ public final class HostScheduler {
   }
 
   /**
-   * While any workload is saturated, the excess and the classes from UNSOLICITED down have lower
-   * rates. Bursts stay.
+   * While any workload is saturated, tasks of the excess and of the classes from UNSOLICITED down
+   * use up their allowance faster. That includes the bursts, which f domains can spend at once.
    */
   public void setSaturated(Workload workload, boolean saturated) {
     if (saturated) {
@@ -130,8 +129,6 @@ public final class HostScheduler {
     } else {
       saturatedWorkloads.remove(workload);
     }
-    rateDivisor = saturatedWorkloads.isEmpty() ? 1 : SATURATED_RATE_DIVISOR;
-    excessAllowance.setRate(EXCESS_PERCENT * US_PER_SECOND_PER_PERCENT / rateDivisor);
   }
 
   /**
@@ -229,7 +226,10 @@ public final class HostScheduler {
   private void chargeTask(Level level, SourceQueue queue, long costUs) {
     TokenBucket allowance = level == excessLevel ? excessAllowance : queue.allowance;
     if (allowance != null) {
-      allowance.chargeTokens(costUs);
+      boolean optional =
+          level == excessLevel || queue.trafficClass.compareTo(TrafficClass.UNSOLICITED) >= 0;
+      allowance.chargeTokens(
+          optional && !saturatedWorkloads.isEmpty() ? SATURATED_COST_FACTOR * costUs : costUs);
     }
 
     level.costCounter.accept(costUs);
@@ -361,12 +361,8 @@ public final class HostScheduler {
       if (allowance == null) {
         return true;
       }
-      int divisor = trafficClass.compareTo(TrafficClass.UNSOLICITED) >= 0 ? rateDivisor : 1;
       allowance.setRate(
-          trafficClass.sharePercent
-              * US_PER_SECOND_PER_PERCENT
-              / Math.max(1, domainCount)
-              / divisor);
+          trafficClass.sharePercent * US_PER_SECOND_PER_PERCENT / Math.max(1, domainCount));
       return allowance.tryAcquire(0, nowMs);
     }
   }

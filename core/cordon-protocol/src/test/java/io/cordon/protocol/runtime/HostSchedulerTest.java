@@ -111,6 +111,19 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void theBurstsOfAFloodGetAQuarterOnASaturatedHost() {
+    scheduler.setSaturated(Workload.REPLICAS, true);
+    for (int domain = 0; domain < 13; domain++) {
+      new Sender(TrafficClass.HANDSHAKES, domain, 1_000, 1);
+    }
+
+    loop.runForMs(3_000);
+
+    // In full, the bursts of the domains and of the excess are 2,200 ms.
+    assertThat(loop.cpuTimeUs).isBetween(400_000L, 600_000L);
+  }
+
+  @Test
   void domainWithinItsBurstDoesNotWaitForAFloodInItsClass() {
     startFlood(13);
 
