@@ -150,6 +150,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Model check of the promises, from outside](promise-check.md)
 - [Final checks of 0.3.0](release-checks.md)
 - [Checks of the fixes in 0.5.0](checks-of-0.5.0.md)
+- [Checks of substitution and repair by need](checks-of-substitution.md)
 - [Checks of 0.6.0](checks-of-0.6.0.md)
 - [Model review of the fast paths and the flood limits](review-fast-paths.md)
 - [Model review of the cluster state, replicas, execution, evidence and receipts](review-groups.md)
