@@ -11,7 +11,7 @@ processes. No other reader has checked its fixes.
 | P2: one member in a domain, no join from purgatory; a retired id never returns | Held |
 | P3: no correct domain is excluded, also after a substituted member loses its disk | Held |
 | A liar is excluded, also if it has itself substituted | Held |
-| P4: a replacement within 30 s | [Two defects fixed, one case open](bugs/backoff-blocks-vacancy.md) |
+| P4: a replacement within 30 s | [Two defects fixed, two cases open](bugs/backoff-blocks-vacancy.md) |
 | A shard below f + 2 complete copies gets learners | [Fixed](bugs/repair-limit-blocks-settling.md) |
 | A short pause causes no purgatory; a running member is not reported | Held; [fixed](bugs/heartbeat-gap-as-silence.md) for short timeouts |
 | The audit accepts a correct history | [Fixed](bugs/audit-counts-removed-candidate.md) |

@@ -10,4 +10,6 @@ A complete learner that cannot be promoted at once is also asked for a join. Tha
 
 **What remains.** A lagging learner still passes no better-ranked candidate that started with it and stalls, until that one expires. If it is the only spare, P4's 30 s are missed. The rule against false claims to be complete causes that, and is older than substitution.
 
+One random sequence also missed P4 while the only spare and two members were all 3 s behind the order. The likely cause is that such a learner does not count as lagging, but is too far behind to send the requested join. Promoting every complete learner whose join is overdue should end that, and has not been tried.
+
 **Test.** `SubstitutionTest.aLaggingLearnerWithinItsBackoffReplacesAMissingMemberIfNoOtherIsLeft` and `aLearnerThatLagsTooMuchForTheRequestedJoinReplacesAMissingMemberAfterOneAttempt`.
