@@ -17,6 +17,7 @@ The fuzzer draws its scenarios from all seeds, so most of its clusters now have 
 
 - The scripted load of 20 requests/s had idle periods of 3 s, and the split fell into one. A planted bug, a shard that executes another's requests, therefore went undetected. The load is now steady, and the checker also sees the receipts that clients discard.
 - Four checks were stricter than the design. A paused parent may order empty batches with its old objects (seed 100,001). A child that starts from the empty state stores no snapshot (100,006). A group grows only if a domain is spare (100,400). A restored checkpoint settles without reports.
+- A child whose objects are all empty has the empty state from its first height on. Its later copies need and store nothing below that checkpoint, which the checker took for lost holders (104,509 and 104,957). It now requires holders only above a settled checkpoint with the empty root.
 - The first bound on new connections after a loss, half of the earlier ones, was a guess, and a site's loss exceeded it: 128 against 182. Of those, 54 were validators that try the lost domains' other standbys, and most others were the new copies and their holders. The bound is now one connection to each domain for each lost standby or copy.
 
 ## Traffic of a loss

@@ -14,8 +14,10 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.BundledBatch;
+import io.cordon.protocol.proto.Checkpoint;
 import io.cordon.protocol.proto.GroupUpdate;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
@@ -118,6 +120,11 @@ final class ShardHistories implements ReferenceLog.Listener {
         checkObjects(
             entry, splits.stream().anyMatch(split -> split.getParent() == entry.getShard()));
       }
+      if (update.hasGroup()
+          && Views.getSettledCheckpoint(update.getGroup()) instanceof Checkpoint settled
+          && settled.getStateRoot().equals(ObjectState.EMPTY.getRoot())) {
+        emptyStartHeights.merge(update.getHead().getShard(), settled.getHeight(), Math::max);
+      }
     }
     splits.forEach(this::addChild);
     roster = state.getRoster();
@@ -146,8 +153,8 @@ final class ShardHistories implements ReferenceLog.Listener {
   }
 
   /**
-   * Returns the last height from which {@code shard} has started with the empty state, or 0. Hosts
-   * store nothing for that state.
+   * Returns the last height from which {@code shard} has started or settled with the empty state,
+   * or 0. Hosts store nothing for that state.
    */
   long getEmptyStartHeight(int shard) {
     return emptyStartHeights.getOrDefault(shard, 0L);
