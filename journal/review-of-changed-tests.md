@@ -63,3 +63,17 @@ The reviewer is a model that wrote none of these tests or arguments. It read the
 | The same: `status`, `audit` and `backup` | **Rejected** | Let them require `EpochConfirmation`, with an override for a stalled cluster |
 | The same: clusters from 0.4.0 or earlier | **Rejected** for anchors saved after the upgrade | The activation of protocol 6 can state that Q - 1 domains end each later epoch. The objection was that clients of 0.4.0 reject that, and they can no longer connect. |
 | [Receipts after f has risen](bugs/receipt-after-readmissions.md) | Accepted | A forgery has the same bytes, and the verifier refuses instead of answering wrongly |
+
+## Late changes
+
+Another model, which wrote none of them, read these commits. It ran only the test in the first row.
+
+| commit | verdict | reason, and what remains |
+|---|---|---|
+| 6282661c, no holder below a settled empty state | Accepted | A root covers the stored results and the change head, so below an empty one no state can be lost. A child's inherited heights are still checked for the child. The checker trusts the settled root, as it trusts a snapshot's: only later results are compared with the replay. `SimulationTest.requiresNoHolderBelowASettledEmptyState` fails for both seeds without the change. |
+| 67cf1125, one clock for histories | Accepted, with two limits | The offsets do not depend on the history, and the conversion keeps each machine's order. But their error (half a round trip, and drift that is not linear) is neither bounded nor recorded, and adds to the 10 ms in either direction. And they are measured on the wall clock, while `HistoryClock` is monotonic, so a step during a run shifts the history by up to that step. |
+| 8eeaaa39, `ShardLayoutTest` | Accepted | The literal 20 is 2 × 280 / 28, and no longer comes from the code under test |
+| 8eeaaa39, `proof_free_copies` | Accepted | An old genesis file lacks it, and keeps its id and copy count. The second verifier loads the schema and encodes by field number, but no test vector has the field. The successor of an upgraded cluster inherits capacities that were chosen for fewer copies, so a tight one stays below 2f + 2. |
+| 74a77102, a damaged record of the last boot | **Questioned** | The manager did not crash before: it waited for NTP. Now a file that is not ASCII skips that wait after a real reboot too, although it shows that the directory is not new. Other damage, such as zeros, still waits. |
+| 994ba2b0, 83f0f96e, 5726ea90, 8c37aa6c | Accepted | Protocol 5 replays as before: it has no splits, backoffs or `LostDomains`, and `hasMissedJoin` requires `SUBSTITUTION`. A learner that is promoted without a new join has a complete copy. |
+| 1bdea8db, 793d170f, 40be32fa | Accepted | They change only a host's local timing. With a suspicion timeout of at most 450 ms, no host is reported unresponsive before it is down. |

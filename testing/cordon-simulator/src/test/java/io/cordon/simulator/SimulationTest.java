@@ -13,6 +13,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -50,6 +52,13 @@ class SimulationTest {
   void seedsWithShardsPassAndSplitUnderFaults() {
     assertThat(runSeeds(ShardScenarios.FIRST_SEED, SHARD_SEED_COUNT, FaultKind.BASIC_KINDS))
         .containsPattern("shard_split +[1-9][0-9]");
+  }
+
+  /** In these seeds, later copies of an empty child store nothing below its settled checkpoint. */
+  @ParameterizedTest
+  @ValueSource(longs = {104_509, 104_957})
+  void requiresNoHolderBelowASettledEmptyState(long seed) {
+    assertThat(runSeeds(seed, /* seedCount= */ 1, List.of())).containsPattern("shard_split +[1-9]");
   }
 
   @Test
