@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cordon.protocol.files.DurableFiles;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,6 +27,9 @@ final class ClockSynchronization {
   private static final Logger LOG = LoggerFactory.getLogger(ClockSynchronization.class);
   private static final long POLL_INTERVAL_MS = 1_000;
   private static final int POLLS_PER_WARNING = 60;
+
+  /** One intact copy suffices, so that a few damaged bytes do not look like a reboot. */
+  private static final int BOOT_ID_COPIES = 16;
 
   interface ClockReader {
     Optional<KernelClock> readClock() throws IOException;
@@ -79,10 +81,10 @@ final class ClockSynchronization {
   }
 
   private boolean isWaitNeeded() throws IOException {
-    return readBootId().orElse(null) instanceof String bootId
+    return readContent().orElse(null) instanceof String content
         && reader.readClock().orElse(null) instanceof KernelClock clock
         && !clock.isSynchronized()
-        && !clock.bootId().equals(bootId)
+        && !content.contains(clock.bootId())
         && !Files.exists(overrideFile);
   }
 
@@ -92,9 +94,10 @@ final class ClockSynchronization {
       if (!(reader.readClock().orElse(null) instanceof KernelClock clock)) {
         return true;
       }
-      if (!readBootId().equals(Optional.of(clock.bootId()))) {
+      String content = (clock.bootId() + "\n").repeat(BOOT_ID_COPIES);
+      if (!readContent().equals(Optional.of(content))) {
         DurableFiles.replacePrivateFile(
-            bootIdFile, output -> output.write(clock.bootId().getBytes(US_ASCII)));
+            bootIdFile, output -> output.write(content.getBytes(US_ASCII)));
       }
       return true;
     } catch (IOException e) {
@@ -103,11 +106,10 @@ final class ClockSynchronization {
     }
   }
 
-  /** A file whose content is not ASCII is damaged, and counts as missing: it names no boot. */
-  private Optional<String> readBootId() throws IOException {
+  private Optional<String> readContent() throws IOException {
     try {
-      return Optional.of(Files.readString(bootIdFile, US_ASCII));
-    } catch (NoSuchFileException | CharacterCodingException _) {
+      return Optional.of(new String(Files.readAllBytes(bootIdFile), US_ASCII));
+    } catch (NoSuchFileException _) {
       return Optional.empty();
     }
   }

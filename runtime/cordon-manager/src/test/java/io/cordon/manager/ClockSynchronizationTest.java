@@ -29,11 +29,14 @@ class ClockSynchronizationTest {
   }
 
   @Test
-  void aDamagedFileIsNoReboot() throws IOException {
-    Files.write(directory.resolve(ClockSynchronization.FILE_NAME), new byte[] {'f', ~'i', 'r'});
+  void aDamagedByteNeitherFeignsNorHidesAReboot() throws IOException {
+    createSynchronization(new KernelClock("first", false)).startRecording(TERMINATED);
+    Path file = directory.resolve(ClockSynchronization.FILE_NAME);
+    byte[] content = Files.readAllBytes(file);
+    content[1] ^= -1;
+    Files.write(file, content);
 
     assertThat(startsAtOnce(new KernelClock("first", false))).isTrue();
-    createSynchronization(new KernelClock("first", false)).startRecording(TERMINATED);
     assertThat(startsAtOnce(new KernelClock("second", false))).isFalse();
   }
 
