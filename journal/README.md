@@ -118,7 +118,7 @@ Each entry records one decision or check, with its options and measurements as t
 
 - [The baseline](baseline.md)
 - [Roofline](roofline.md)
-- [Where the time goes, on 400 machines](time-breakdown.md)
+- [Where the time went before shards, on 400 machines](time-breakdown.md)
 - [Hot paths](hot-paths.md)
 - [Runs on separate machines](machine-runs.md)
 - [Overload and recovery at scale](recovery-at-scale.md)

@@ -57,3 +57,102 @@ One machine hid every failure above, because its hosts share cores and have no r
 1. Do shards, repair by need and bounded proofs remove the failures after the loss of a site?
 2. Which of 10, 20 and 40 shards, and of 20, 24 and 28 copies, is best without faults, at the peak and under attack?
 3. Why does the log slow down after an exclusion?
+
+All trials below ran on one set of 400 machines, at 20,000 requests/s unless stated. Each figure is one trial.
+
+## The first trials
+
+At e0c3163c, with 10 million prescriptions, 20 shards and 28 copies, and without substitution or the cheaper copy:
+
+| trial | result |
+|---|---|
+| Lost domain and liar | None of 1,300,504 failed, at a median of 258 ms. The median was back within 5 s of the exclusion. |
+| One site of four lost | None of 800,320 failed. With 20 copies 2 did, and the hosts were 80% busy. |
+| The site returns after 40 s, with its disks; without | 123 of 2.4 million failed; 364. In neither were all copies back within 80 s. |
+| `mixed` for 35 s | 6.6% failed |
+
+Question 3 stays unanswered: the slowdown is gone with shards. The guess that each epoch restarts the validators' warm-up
+was wrong; the code does no such thing.
+
+## Shards and copies
+
+At 2aa46b9e, with 10 million prescriptions and one site. `mixed` lasts 35 s. The ramp rises by 1,000 requests/s each second,
+and is counted from 35,000.
+
+| shards | copies | steady median, ms | failed under `mixed` | ramp: first failures | most receipts a second |
+|---|---|---|---|---|---|
+| 10 | 28 | 252 | 2.4% | 37,000 or less | 47,000 |
+| **20** | **28** | 267 | **0.48%** | 42,000 | 57,000 |
+| 40 | 28 | 266 | 1.1% | 37,000 or less, with a slow domain in purgatory | 61,000 |
+| 20 | 24 | 251 | 4.0% | 57,000 | 60,000 |
+| 20 | 20 | 250 | 25% | 57,000 | 67,000 |
+
+**The defaults are 20 shards and 28 copies.** Only 2f + 2 copies survive the attack, and they cost 15% of the peak. Ten
+shards leave too few hosts for a hot one. Forty are no better than 20 by more than the noise: a repeat of the bold row
+with one change failed 1.0%.
+
+## Wrong guesses about `mixed`
+
+Each is one trial with 20 shards and 28 copies. Most failures are in the first 10 s.
+
+| guess | failed, against the trial before | why not |
+|---|---|---|
+| Validators are paced too cautiously: aim at 88% busy in place of 70% | 3.6% against 0.86% | The steady median rose from 263 to 285 ms, and a correct host entered purgatory. |
+| Smaller bundles shorten the wait: one each round, and 600 requests/s for each proposer | 2.4% against 0.86% | The median stayed at 257 ms. |
+| The attackers' saved bursts, 2.9 s of a core, saturate the hosts: charge them fourfold under load (40be32fa) | 1.0% against 0.48% | The median replica host was 83% busy in the first 5 s, against 94%, but the log still fell to 7 rounds a second. The rule stays, because it replaces a second rate. It has no measured gain. |
+
+## Where the time goes
+
+The main job at 40be32fa, with 100 million prescriptions: none of 2,000,690 requests failed, and every write read back.
+The shares are percent of a core: computing, sending, on disk, and idle. The [limits and the
+measurements](time-breakdown.md#how-the-limits-were-counted) are counted as before.
+
+| phase | limit | half | 90% | last | shares up to the 90% | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start of 400 hosts | About 14 s: 3 GB at the earlier 226 MB/s, and the JVM | 33 s | 51 s | 109 s | 88, 2, 0, 5 | Nothing: they hash and write their states | Slower machines, never idle |
+| A request, before the faults | 45 ms | 226 ms | | Slowest 1%: 797 ms | Validators 34, 17, 2, 37. Replica hosts 38, 8, 6, 41. | **Order: 134 ms.** Execution: 27 ms. Signatures: 22 ms. Client and bundle: about 50 ms. | More work: four hosts, 12 to 27% idle, each signed over 64% of the slowest 1%, and 6% of all. |
+| A request, during the faults | 45 ms | 232 ms | | Slowest 1%: 836 ms | Validators 33, 16, 1, 40. Replica hosts 31, 8, 6, 49. | Order: 141 ms. Execution: 26 ms. Signatures: 19 ms. | A fault: 30% were sent in the two seconds of the lie. |
+| A lost domain: 5 members substituted | 0.6 s: half a second of silence and a commit | 1.15 s | 1.15 s | 1.15 s | As in the row above | The silence, and the commit | No tail: one commit |
+| A liar: 4 members replaced | 0.08 s | | | 0.59 s | Too short to sample | The corroborations' commit | Not examined |
+| Read-back: 12 load machines | 47.1 s | 47.4 s | 49.1 s | 49.1 s | Validators 33, 17, 2, 39. Replica hosts 23, 8, 4, 59. | The offered rate | The tail is under 2 s. |
+
+The machines mostly wait for rounds of 31 ms, three times their limit. A validator spends as much on the network and other
+processes as on computing, for 1,200 messages a second each way. The state machine is 5% of its core.
+
+## Splits under load
+
+At 40be32fa, over four sites with 10 million prescriptions, three splits failed none of 1,299,696 requests, and every write
+read back. Each child had a quorum 1.0 s after its split. The p99 of five seconds rose from 0.65 s to at most 3.0 s.
+
+## What remains
+
+- **Latency** is five times its limit. Fewer messages in a round would shorten it; faster pacing did not.
+- **`mixed`** fails 1.16% at 100 million prescriptions, and **`silent`** 0.13%. Untried: pacing by the work of a round alone.
+- **A new cluster sanctions correct hosts that are still loading.** With 3 GB on a host, 17, 2, 0 and 6 entered purgatory in four
+  starts, for complaints about 45 to 60 s after the launch. Loading takes longer than the grace period.
+- **Under `mixed`, one or two correct hosts missed the audit** in five of eleven trials, which the test kit reports as a crash. The one
+  that was examined was running, and following the log. Its new handshakes probably waited behind the flood.
+- Domains with a slow validator have their members substituted again and again: 39 times in the main job, with no failed request.
+
+## Seeds
+
+| commit | passed | failures |
+|---|---|---|
+| 8eeaaa39, from seed 102,001 | 3,497 of 3,500 | Two were [a mistake of a checker](simulating-splits.md#mistakes-of-the-tests). In 102,829 a validator on a slow link did not catch up. |
+| 6282661c, from seed 106,001 | 3,998 of 4,000 | In 107,640 all clocks started three years early, and the confirmed jump passed a prescription's retention. The sequential replay agrees, so the read-back's expectation is wrong; it is unchanged. In 109,727 a restarted member voted for a durable batch before it had caught up, for an unknown reason. |
+
+## Figures of 0.4.0
+
+These are the last trials without shards, with 10 million prescriptions and attacks of 27 s. Shares are of the whole trial.
+
+| fault | commit | failed requests | median before and during it, ms | correct hosts sanctioned |
+|---|---|---|---|---|
+| `flood` from 12 domains and a liar, the worst of three | 094eea34 | 23,356 of 740,025 | 300; 1,016 | 1 |
+| `silent` | 094eea34 | 165,323 of 739,549 | 297; 2,589 | None |
+| `withhold-replies` | 8f1c79c9 | 82,288 of 739,758 | 267; 948 | 1 |
+| `mixed` | 094eea34 | 359,538 of 739,188 | 282; timed out | None |
+| `recovery` | 094eea34 | 969 of 1,500,194 | 358; 403 | None |
+| `pauses` | 094eea34 | 15 of 1,200,263 | 351; 403 | None |
+| `loss-and-lie`, with 100 million | 094eea34 | 2 of 1.1 million | 328 | None |
+
+`false-accuse` and `valid-flood` [last ran](disputes-at-scale.md#all-trials-of-92e2b5cb) without learners.

@@ -1,6 +1,6 @@
 # Where the time goes
 
-**The main job mostly waits for the log's rounds. Its machines are a third to a half idle, and its tails come from slow machines.** Each figure is one trial.
+**The main job mostly waits for the log's rounds. Its machines are a third to a half idle, and its tails come from slow machines.** Each figure is one trial. [The entry on shards](shards.md#where-the-time-goes) has the later table.
 
 ## The trial
 

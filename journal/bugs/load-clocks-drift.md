@@ -6,5 +6,10 @@
 they were 145 ms apart: on two machines, every quantile of a receipt's time minus its log time differed by that much.
 The first reversal was one of 11 ms between those two.
 
+Six trials were affected. Their histories were shifted by each machine's median delay for the receipts of the same batch,
+up to 184 ms, and checked again with 10 ms. None then had a violation of P1.
+
 **Fix.** Each load machine measures its offset from the coordinator before and after the load, and converts its history
 (`clock_offset.py`). The allowance stays at 10 ms. A larger one would have hidden stale reads of that age.
+
+**What remains.** The measurement's own error, half a round trip, is not recorded and adds to the allowance.
