@@ -7,13 +7,11 @@ import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.HostContext;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,7 +33,8 @@ public final class EvidenceRelay {
   private final CorroborationSender sender;
   private final EvidenceArchive archive;
   private final VerificationQueue queue;
-  private final Map<Integer, TokenBucket> messageBudgets = new HashMap<>();
+  private final Quota messageQuota =
+      new Quota(MESSAGES_PER_DOMAIN_PER_SECOND, MESSAGE_BURST_PER_DOMAIN);
   private long handledEpoch = -1;
   private long handledRestartView;
 
@@ -96,7 +95,7 @@ public final class EvidenceRelay {
     }
     int domain = context.getRoster().getDomainOf(host);
     boolean isOwnDomain = domain == context.host().domain();
-    if (!isOwnDomain && !tryAcquireMessage(domain)) {
+    if (!isOwnDomain && !messageQuota.tryAcquire(domain, 1, context.getNowMs())) {
       return;
     }
     if (!isOwnDomain && message.size() > MAX_CONTROL_MESSAGE_BYTES) {
@@ -155,14 +154,5 @@ public final class EvidenceRelay {
   /** Returns the evidence with this digest if this host stores it for its domain. */
   public @Nullable Evidence findEvidence(ByteString digest) {
     return archive.findEvidence(digest);
-  }
-
-  private boolean tryAcquireMessage(int domain) {
-    long nowMs = context.getNowMs();
-    return messageBudgets
-        .computeIfAbsent(
-            domain,
-            _ -> new TokenBucket(MESSAGES_PER_DOMAIN_PER_SECOND, MESSAGE_BURST_PER_DOMAIN, nowMs))
-        .tryAcquire(1, nowMs);
   }
 }

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.proto.HostActivity;
 import java.util.BitSet;
@@ -26,8 +26,7 @@ public final class ActivityExchange {
   private final HostContext context;
   private final LocalClusterState clusterState;
   private final Supplier<HostActivity> reportSupplier;
-  private final DomainLimiter requestLimiter =
-      new DomainLimiter(/* tokensPerSecond= */ 1, /* burstTokens= */ 5);
+  private final Quota requestLimiter = new Quota(/* tokensPerSecond= */ 1, /* burstTokens= */ 5);
   private final Map<Integer, ByteString> reportsByHost = new HashMap<>();
   private final BitSet pendingHosts = new BitSet();
   private long refreshedAtMs = Long.MIN_VALUE / 2;

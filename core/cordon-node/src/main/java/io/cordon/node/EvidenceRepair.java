@@ -10,8 +10,8 @@ import io.cordon.execution.ServiceResolver;
 import io.cordon.node.proto.HistoryMessage;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.SourceLimiter;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Corroborator;
@@ -59,7 +59,7 @@ final class EvidenceRepair {
   private final Storage storage;
   private final Standby standby;
   private final EvidenceRelay relay;
-  private final SourceLimiter byteLimiter = new SourceLimiter(BYTES_PER_SECOND_PER_DOMAIN);
+  private final Quota byteLimiter = new Quota(BYTES_PER_SECOND_PER_DOMAIN);
   private final Map<ByteString, StorageKey> keysByDigest = new HashMap<>();
 
   /** A digest from a corroborator that lied stays here; each interval has one request in all. */

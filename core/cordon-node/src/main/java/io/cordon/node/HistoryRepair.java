@@ -4,7 +4,7 @@ import io.cordon.node.proto.HistoryMessage;
 import io.cordon.node.proto.LinkedRecords;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.SourceLimiter;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.Environment;
 import java.util.BitSet;
@@ -21,7 +21,7 @@ final class HistoryRepair {
   private final Environment environment;
   private final Supplier<EpochChain> chainSupplier;
   private final HistoryStore store;
-  private final SourceLimiter pageLimiter = new SourceLimiter(PAGES_PER_SECOND_PER_DOMAIN);
+  private final Quota pageLimiter = new Quota(PAGES_PER_SECOND_PER_DOMAIN);
   private final BitSet askedHosts = new BitSet();
   private CopySources sources = new CopySources();
   private long requestedGapEnd;

@@ -1,6 +1,6 @@
 package io.cordon.node;
 
-import io.cordon.protocol.SourceLimiter;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.TokenBucket;
 
 /**
@@ -12,10 +12,10 @@ final class QueryBudget {
   private static final int HOST_BYTES_PER_SECOND = 16 << 20;
 
   private final TokenBucket hostBucket;
-  private final SourceLimiter sourceLimiter;
+  private final Quota sourceLimiter;
 
   QueryBudget(int sourceBytesPerSecond, long nowMs) {
-    this.sourceLimiter = new SourceLimiter(sourceBytesPerSecond);
+    this.sourceLimiter = new Quota(sourceBytesPerSecond);
     this.hostBucket = new TokenBucket(HOST_BYTES_PER_SECOND, HOST_BYTES_PER_SECOND, nowMs);
   }
 

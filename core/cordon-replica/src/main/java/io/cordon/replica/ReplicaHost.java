@@ -8,7 +8,7 @@ import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.SourceLimiter;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
@@ -76,7 +76,7 @@ public final class ReplicaHost {
   private final Endorser endorser;
   private final long startTimeMs;
   private final long processId;
-  private final SourceLimiter sampleLimiter = new SourceLimiter(/* tokensPerSecond= */ 1024);
+  private final Quota sampleLimiter = new Quota(/* tokensPerSecond= */ 1024);
 
   public ReplicaHost(
       HostContext host,

@@ -8,7 +8,7 @@ import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LruCache;
-import io.cordon.protocol.SourceLimiter;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.TokenBucket;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Client;
@@ -74,7 +74,7 @@ final class RequestIntake {
   private final LruCache<Long, Long> forgeryTimesMs = new LruCache<>(MAX_TRACKED_ITEMS);
   private final LruCache<Long, ConnectionBacklog> backlogsByConnection =
       new LruCache<>(MAX_TRACKED_ITEMS);
-  private final SourceLimiter replayLimiter = new SourceLimiter(DEFAULT_REQUESTS_PER_SECOND);
+  private final Quota replayLimiter = new Quota(DEFAULT_REQUESTS_PER_SECOND);
 
   RequestIntake(ReplicaContext context, ReplicaSet replicas) {
     this.context = context;

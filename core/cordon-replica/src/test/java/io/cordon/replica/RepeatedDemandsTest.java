@@ -8,6 +8,7 @@ import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.ChangeHead;
@@ -15,7 +16,6 @@ import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.Gap;
@@ -37,7 +37,7 @@ class RepeatedDemandsTest {
 
   /** A domain's rate for transfers that fill no vacancy, with its burst of one second. */
   private static final long MAX_SERVED_BYTES =
-      (DURATION_MS / 1_000 + 1) * DomainLimiter.scaleLimit(2 << 20, DOMAIN_COUNT);
+      (DURATION_MS / 1_000 + 1) * Quota.scaleLimit(2 << 20, DOMAIN_COUNT);
 
   private final ReplicaHarness harness =
       new ReplicaHarness(

@@ -6,12 +6,12 @@ import com.google.protobuf.ByteString;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Vote;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.probe.Reservations;
@@ -68,8 +68,7 @@ class ReservedBatchMemoryTest {
                 .mapToLong(Vote::getBatchKib)
                 .sum())
         .as("KiB of one domain's batches that the member kept")
-        .isLessThanOrEqualTo(
-            DomainLimiter.scaleLimit(BatchBudget.MAX_RESERVED_TOKENS, DOMAIN_COUNT));
+        .isLessThanOrEqualTo(Quota.scaleLimit(BatchBudget.MAX_RESERVED_TOKENS, DOMAIN_COUNT));
   }
 
   private void demandVote(int shard, long firstRound, long expiryMs) {

@@ -6,12 +6,12 @@ import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.InitialStateSource;
 import io.cordon.replica.proto.ReplicaMessage;
@@ -271,7 +271,7 @@ class StoredResultLimitTest {
 
     assertThat(400 * countTasksDuringFlood(/* seconds= */ 4))
         .as("requests looked up in 4 s")
-        .isLessThanOrEqualTo(2 * 4 * DomainLimiter.scaleLimit(BatchBudget.TOKENS_PER_SECOND, 10));
+        .isLessThanOrEqualTo(2 * 4 * Quota.scaleLimit(BatchBudget.TOKENS_PER_SECOND, 10));
   }
 
   /** Host 0 sends host 1 fifty batches a second. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.host.BatchBudget;
 import io.cordon.replica.host.InitialStateSource;
@@ -31,9 +31,9 @@ class UnorderedBatchFloodTest {
   private static final int ENDORSER = 9;
   private static final int BATCH_REQUESTS = 400;
   private static final long MAX_RESERVED_TOKENS =
-      DomainLimiter.scaleLimit(BatchBudget.MAX_RESERVED_TOKENS, DOMAIN_COUNT);
+      Quota.scaleLimit(BatchBudget.MAX_RESERVED_TOKENS, DOMAIN_COUNT);
   private static final long TOKENS_PER_SECOND =
-      DomainLimiter.scaleLimit(BatchBudget.TOKENS_PER_SECOND, DOMAIN_COUNT);
+      Quota.scaleLimit(BatchBudget.TOKENS_PER_SECOND, DOMAIN_COUNT);
 
   private final ReplicaHarness harness =
       new ReplicaHarness(

@@ -2,8 +2,7 @@ package io.cordon.transport;
 
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
-import io.cordon.protocol.LruCache;
-import io.cordon.protocol.TokenBucket;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.proto.Host;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -34,7 +33,8 @@ final class Acceptor {
   private final TransportCounters counters;
   private final io.netty.channel.Channel serverSocket;
   private final SequencedSet<SocketChannel> pendingSockets = new LinkedHashSet<>();
-  private final LruCache<Long, TokenBucket> acceptLimits = new LruCache<>(MAX_TRACKED_ADDRESSES);
+  private final Quota acceptQuota =
+      new Quota(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, MAX_TRACKED_ADDRESSES);
   private int maxPendingHandshakes = MAX_PENDING_HANDSHAKES;
 
   interface Callback {
@@ -114,14 +114,8 @@ final class Acceptor {
   }
 
   private boolean tryAcquireAccept(InetAddress address) {
-    long nowMs = IoLoop.getMonotonicTimeMs();
-    long groupId = callback.assignAddressGroup(address);
-    TokenBucket limit = acceptLimits.get(groupId);
-    if (limit == null) {
-      limit = new TokenBucket(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, nowMs);
-      acceptLimits.put(groupId, limit);
-    }
-    return limit.tryAcquire(1, nowMs);
+    return acceptQuota.tryAcquire(
+        callback.assignAddressGroup(address), 1, IoLoop.getMonotonicTimeMs());
   }
 
   private final class AcceptingHandshake extends Handshake {

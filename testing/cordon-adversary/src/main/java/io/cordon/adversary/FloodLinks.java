@@ -1,9 +1,8 @@
 package io.cordon.adversary;
 
 import io.cordon.cluster.state.ReplicaIds;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.SourceLimiter;
-import io.cordon.protocol.runtime.DomainLimiter;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
@@ -23,7 +22,7 @@ final class FloodLinks {
 
   private final AttackContext attack;
   private final BitSet groupPeers = new BitSet();
-  private final SourceLimiter neededLinkLimiter;
+  private final Quota neededLinkLimiter;
   private final boolean soleHost;
   private long nextRefreshMs = Long.MIN_VALUE;
   private boolean validator;
@@ -33,8 +32,7 @@ final class FloodLinks {
     Roster roster = attack.host().cluster().getGenesisRoster();
     soleHost = roster.getActiveHosts(attack.host().domain()).size() == 1;
     neededLinkLimiter =
-        new SourceLimiter(
-            soleHost ? DomainLimiter.scaleLimit(SOLE_RATE, roster.getDomainCount()) : SHARED_RATE);
+        new Quota(soleHost ? Quota.scaleLimit(SOLE_RATE, roster.getDomainCount()) : SHARED_RATE);
   }
 
   /** A validator leaves the flood to its domain's other hosts, and spends its core on the log. */

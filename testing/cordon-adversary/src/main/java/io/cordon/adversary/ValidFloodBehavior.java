@@ -9,12 +9,12 @@ import io.cordon.consensus.proto.FetchRequest;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.proto.HistoryRequest;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.Collections;
@@ -47,7 +47,7 @@ final class ValidFloodBehavior implements Behavior {
     new HostileProposer(attack).startProposing();
     Roster roster = attack.host().cluster().getGenesisRoster();
     int senderCount = Math.max(1, roster.getStandbys(attack.host().domain()).size() - 1);
-    long rate = DomainLimiter.scaleLimit(CONTROL_MESSAGES_PER_SECOND, roster.getDomainCount());
+    long rate = Quota.scaleLimit(CONTROL_MESSAGES_PER_SECOND, roster.getDomainCount());
     attack.repeatAction(
         Math.max(attack.floodIntervalMs(), MS_PER_SECOND * senderCount / rate),
         this::sendLogRequests);

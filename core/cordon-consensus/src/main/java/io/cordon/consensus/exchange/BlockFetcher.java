@@ -13,8 +13,8 @@ import io.cordon.consensus.proto.FetchRequest;
 import io.cordon.consensus.proto.HoldingQuery;
 import io.cordon.consensus.proto.Progress;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.TrafficClass;
 import java.util.ArrayList;
@@ -65,8 +65,7 @@ public final class BlockFetcher {
   private final LongConsumer requestCounter;
   private final Map<Integer, Long> failureTimesMs = new HashMap<>();
 
-  private final DomainLimiter requestLimiter =
-      new DomainLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND);
+  private final Quota requestLimiter = new Quota(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND);
   private boolean scheduled;
   private long scannedVersion;
   private long roundRequestQuorumRound;

@@ -22,10 +22,10 @@ import io.cordon.consensus.proto.RangePage;
 import io.cordon.consensus.proto.RangeRequest;
 import io.cordon.consensus.proto.Snapshot;
 import io.cordon.protocol.MessageBounds;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.EpochChange;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -71,9 +71,8 @@ public final class LogServer {
   private final HostContext context;
   private final LocalLog log;
   private final Peers peers;
-  private final DomainLimiter fetchLimiter;
-  private final DomainLimiter rangeLimiter =
-      new DomainLimiter(RANGE_BYTES_PER_SECOND, RANGE_BURST_BYTES);
+  private final Quota fetchLimiter;
+  private final Quota rangeLimiter = new Quota(RANGE_BYTES_PER_SECOND, RANGE_BURST_BYTES);
   private final Map<Integer, Transfer> transfers = new HashMap<>();
 
   private long lagCheckTimeMs = Long.MIN_VALUE;
@@ -85,7 +84,7 @@ public final class LogServer {
     this.peers = peers;
     long blockBytes = log.getCurrent().intake.getLimits().getMaxBlockBytes();
     this.fetchLimiter =
-        new DomainLimiter(FETCH_BLOCKS_PER_SECOND * blockBytes, FETCH_BURST_BLOCKS * blockBytes);
+        new Quota(FETCH_BLOCKS_PER_SECOND * blockBytes, FETCH_BURST_BLOCKS * blockBytes);
   }
 
   /**
@@ -214,7 +213,7 @@ public final class LogServer {
   private void addRounds(int host, Dag dag, RangeRequest request, RangePage.Builder page) {
     int domainCount = dag.getRoster().getActiveDomains().size();
     long costFactor =
-        isCurrent(host) ? DomainLimiter.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
+        isCurrent(host) ? Quota.scaleLimit(CURRENT_DOMAIN_COST_FACTOR, domainCount) : 1;
 
     int byteCount = 0;
     long round = Math.max(request.getFirstRound(), dag.getPrunedRound() + 1);
@@ -332,7 +331,7 @@ public final class LogServer {
     return behind;
   }
 
-  private boolean tryCharge(DomainLimiter limiter, int host, long byteCount) {
+  private boolean tryCharge(Quota limiter, int host, long byteCount) {
     Roster roster = log.getChain().getRoster();
     // A host that has fallen behind needs its CPU time to catch up.
     boolean stalled = log.getProgressAgeMs() >= STALL_MS && !isBehind();
@@ -345,7 +344,7 @@ public final class LogServer {
    * Each commit adds one block to the fetch budget. So f servers can supply the blocks that f
    * domains withhold, however short the rounds are.
    */
-  private long getLimiterTimeMs(DomainLimiter limiter) {
+  private long getLimiterTimeMs(Quota limiter) {
     long commitCount = limiter == fetchLimiter ? log.getProgress().getCommitIndex() : 0;
     return context.environment().getMonotonicTimeMs()
         + commitCount * 1_000 / FETCH_BLOCKS_PER_SECOND;

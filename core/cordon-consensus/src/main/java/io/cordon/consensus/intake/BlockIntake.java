@@ -6,8 +6,8 @@ import io.cordon.consensus.dag.BlockLimits;
 import io.cordon.consensus.dag.Dag;
 import io.cordon.consensus.dag.Vertex;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -66,8 +66,7 @@ public final class BlockIntake {
   private final Listener listener;
   private final BlockLimits limits;
   private final SuspendedBlocks suspended = new SuspendedBlocks();
-  private final DomainLimiter excessLimiter =
-      new DomainLimiter(EXCESS_BLOCKS_PER_SECOND, EXCESS_BLOCKS_PER_SECOND);
+  private final Quota excessLimiter = new Quota(EXCESS_BLOCKS_PER_SECOND, EXCESS_BLOCKS_PER_SECOND);
   private final Map<Integer, Long> surplusBytesByDomain = new HashMap<>();
   private final Map<Integer, Long> reserveBytesByDomain = new HashMap<>();
   private final long[] nextReportRounds;

@@ -9,11 +9,11 @@ import io.cordon.node.proto.RecordReply;
 import io.cordon.node.proto.RecordRequest;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.RecordQuery;
 import io.cordon.protocol.runtime.Channel;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,8 +36,8 @@ public final class RecordExchange {
   private final LinkedHashMap<Long, OpenRequest> openRequests = new LinkedHashMap<>();
 
   /** A token is one request or one served record. */
-  private final DomainLimiter limiter =
-      new DomainLimiter(RecordArchive.MAX_REPLY_RECORDS, 2 * RecordArchive.MAX_REPLY_RECORDS);
+  private final Quota limiter =
+      new Quota(RecordArchive.MAX_REPLY_RECORDS, 2 * RecordArchive.MAX_REPLY_RECORDS);
 
   public RecordExchange(
       HostContext context,

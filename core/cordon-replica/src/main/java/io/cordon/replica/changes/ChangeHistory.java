@@ -2,6 +2,7 @@ package io.cordon.replica.changes;
 
 import io.cordon.protocol.Downtimes;
 import io.cordon.protocol.EncodedBlock;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -10,7 +11,6 @@ import io.cordon.protocol.proto.ChangeHistoryState;
 import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.proto.ResultHeader;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.ChangeReply;
@@ -39,10 +39,8 @@ public final class ChangeHistory {
   private final ChangeStore store;
   private final ChangeBackfill backfill;
   private final ChangeStatusPoller poller;
-  private final DomainLimiter peerLimiter =
-      new DomainLimiter(/* tokensPerSecond= */ 10, /* burstTokens= */ 20);
-  private final DomainLimiter statusLimiter =
-      new DomainLimiter(/* tokensPerSecond= */ 5, /* burstTokens= */ 10);
+  private final Quota peerLimiter = new Quota(/* tokensPerSecond= */ 10, /* burstTokens= */ 20);
+  private final Quota statusLimiter = new Quota(/* tokensPerSecond= */ 5, /* burstTokens= */ 10);
 
   /**
    * @param activeCopies the host's members and candidates that download no state, by shard

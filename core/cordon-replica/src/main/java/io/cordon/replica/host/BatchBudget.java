@@ -1,9 +1,9 @@
 package io.cordon.replica.host;
 
 import io.cordon.protocol.Batches;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
-import io.cordon.protocol.runtime.DomainLimiter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class BatchBudget {
   public static final int TOKENS_PER_SECOND = 256;
 
   private final ReplicaContext context;
-  private final DomainLimiter limiter = new DomainLimiter(TOKENS_PER_SECOND, MAX_RESERVED_TOKENS);
+  private final Quota limiter = new Quota(TOKENS_PER_SECOND, MAX_RESERVED_TOKENS);
   private final Map<Integer, List<Reservation>> reservationsByDomain = new HashMap<>();
 
   BatchBudget(ReplicaContext context) {
@@ -43,8 +43,7 @@ public final class BatchBudget {
       tokenCount += reservation.getTokenCount();
     }
     int domainCount = getRoster().getActiveDomains().size();
-    return tokenCount <= DomainLimiter.scaleLimit(MAX_RESERVED_TOKENS, domainCount)
-        && !isInDebt(host);
+    return tokenCount <= Quota.scaleLimit(MAX_RESERVED_TOKENS, domainCount) && !isInDebt(host);
   }
 
   /**

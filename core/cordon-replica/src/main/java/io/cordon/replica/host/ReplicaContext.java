@@ -8,12 +8,12 @@ import io.cordon.protocol.Batches;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.ResultHeaders;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.SignedHeader;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.protocol.runtime.Environment;
 import io.cordon.protocol.runtime.HostContext;
 import io.cordon.replica.probe.ProbeContext;
@@ -55,8 +55,7 @@ public final class ReplicaContext {
   public final TransferPacer transferPacer;
   public final ReplicaMetrics metrics;
   public final ActivityCounter activity = new ActivityCounter();
-  public final DomainLimiter disputeLimiter =
-      new DomainLimiter(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
+  public final Quota disputeLimiter = new Quota(/* tokensPerSecond= */ 8, /* burstTokens= */ 16);
 
   public final RequestAuthenticator authenticator;
   public final SessionAuthenticator sessions;

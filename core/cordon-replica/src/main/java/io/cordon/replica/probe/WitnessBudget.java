@@ -1,6 +1,6 @@
 package io.cordon.replica.probe;
 
-import io.cordon.protocol.runtime.DomainLimiter;
+import io.cordon.protocol.Quota;
 import io.cordon.replica.proto.Demand;
 import io.cordon.replica.proto.ProbeRequest;
 import java.util.Collection;
@@ -24,17 +24,17 @@ final class WitnessBudget {
   private static final long MAX_ROUND_MS = 100;
 
   private final ProbeContext context;
-  private final DomainLimiter demands =
-      new DomainLimiter(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
-  private final DomainLimiter handoverKib =
-      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, MAX_SHARE_COUNT * ProbedCopy.MAX_GAP_KIB);
+  private final Quota demands =
+      new Quota(/* tokensPerSecond= */ 24, MAX_SHARE_COUNT * MAX_DEMANDS_PER_CHARGE);
+  private final Quota handoverKib =
+      new Quota(/* tokensPerSecond= */ 1 << 10, MAX_SHARE_COUNT * ProbedCopy.MAX_GAP_KIB);
 
   /** A request waits for the next commit, and so does this budget. */
-  private final DomainLimiter requestKib =
-      new DomainLimiter(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 1 << 10);
+  private final Quota requestKib =
+      new Quota(/* tokensPerSecond= */ 1 << 10, /* burstTokens= */ 1 << 10);
 
-  private final DomainLimiter stopQueries =
-      new DomainLimiter(/* tokensPerSecond= */ 2, /* burstTokens= */ 4 * MAX_SHARE_COUNT);
+  private final Quota stopQueries =
+      new Quota(/* tokensPerSecond= */ 2, /* burstTokens= */ 4 * MAX_SHARE_COUNT);
   private long budgetTimeMs;
   private long lastRound;
   private long lastRoundTimeMs;
@@ -78,7 +78,7 @@ final class WitnessBudget {
     return tryCharge(handoverKib, recipientHost, Math.max(sizeKib, MIN_HANDOVER_KIB));
   }
 
-  private boolean tryCharge(DomainLimiter limiter, int host, long tokenCount) {
+  private boolean tryCharge(Quota limiter, int host, long tokenCount) {
     int shareCount =
         WitnessSelection.listWitnessHosts(context.clusterState(), context.host().domain()).size();
     long charge = tokenCount * Math.min(shareCount, MAX_SHARE_COUNT);

@@ -3,9 +3,9 @@ package io.cordon.replica.transfer;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateChunk;
 import io.cordon.protocol.LruCache;
+import io.cordon.protocol.Quota;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Member;
-import io.cordon.protocol.runtime.DomainLimiter;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.host.TransferPacer;
 import io.cordon.replica.store.BatchStore.StoredBatch;
@@ -37,10 +37,9 @@ public final class TransferQuotas {
   private record Requester(int host, int shard) {}
 
   private final ReplicaContext context;
-  private final DomainLimiter repeatLimiter =
-      new DomainLimiter(REPEAT_BYTES_PER_SECOND, REPEAT_BURST_BYTES);
-  private final DomainLimiter quorumRepeatLimiter =
-      new DomainLimiter(QUORUM_REPEAT_BYTES_PER_SECOND, QUORUM_REPEAT_BYTES_PER_SECOND);
+  private final Quota repeatLimiter = new Quota(REPEAT_BYTES_PER_SECOND, REPEAT_BURST_BYTES);
+  private final Quota quorumRepeatLimiter =
+      new Quota(QUORUM_REPEAT_BYTES_PER_SECOND, QUORUM_REPEAT_BYTES_PER_SECOND);
   private final LruCache<Requester, Long> servedHeights = new LruCache<>(MAX_TRACKED_REQUESTERS);
   private final LruCache<Long, Integer> chunkCountsByReplica =
       new LruCache<>(MAX_TRACKED_REQUESTERS);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SourceLimiterTest {
-  private final SourceLimiter limiter =
-      new SourceLimiter(/* tokensPerSecond= */ 10, /* capacity= */ 20, /* maxSources= */ 2);
+class QuotaTest {
+  private final Quota limiter =
+      new Quota(/* tokensPerSecond= */ 10, /* burstTokens= */ 20, /* maxSources= */ 2);
 
   @Test
   void eachSourceHasItsOwnBurstAndRate() {
