@@ -3,6 +3,8 @@ package io.cordon.benchmarks.pages;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cordon.api.Service;
 import io.cordon.execution.BatchExecutor;
@@ -11,6 +13,7 @@ import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.PageStore;
 import io.cordon.execution.RequestAuthenticator;
+import io.cordon.execution.StateScrubber;
 import io.cordon.execution.StoredStates;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.pages.PageDirectory;
@@ -42,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
+import org.apache.commons.math3.stat.descriptive.SynchronizedDescriptiveStatistics;
 
 /**
  * The data path of one host's copies: parsing, tags, the write-ahead log, execution, signing and
@@ -58,7 +63,7 @@ final class CopyHost {
     final PageStore store;
     final StoredStates states;
     final OrderEntry.Builder entry = OrderEntry.newBuilder();
-    ObjectState state;
+    volatile ObjectState state;
     long nextVersionMs;
     CompletableFuture<?> write = CompletableFuture.completedFuture(null);
 
@@ -78,7 +83,9 @@ final class CopyHost {
   private final BatchExecutor executor;
   private final Signer signer;
   private final Storage log;
-  private long resultChecksum;
+  private final ByteString.Output answerBytes = ByteString.newOutput();
+  private final CodedOutputStream answers = CodedOutputStream.newInstance(answerBytes);
+  private final DescriptiveStatistics versionMs = new SynchronizedDescriptiveStatistics();
 
   CopyHost(ClusterIdentity cluster, Service service, PageDirectory pages, Path logDirectory)
       throws IOException {
@@ -104,9 +111,28 @@ final class CopyHost {
     }
   }
 
-  /** Is equal in runs that give the same results. */
-  long getResultChecksum() {
-    return resultChecksum;
+  /** Returns every result payload so far, each after its length. */
+  CodedInputStream readAnswers() throws IOException {
+    answers.flush();
+    return answerBytes.toByteString().newCodedInput();
+  }
+
+  /** Returns the elapsed times of the written versions. The caller can clear them. */
+  DescriptiveStatistics getVersionMs() {
+    return versionMs;
+  }
+
+  /** Writes each copy's state, reads all of it back from the files, and returns its size. */
+  long scrubStates() {
+    long byteCount = 0;
+    for (Copy copy : copies) {
+      writeVersion(copy, copy.state);
+      StateScrubber.Step step =
+          new StateScrubber(copy.states).verifyNextRecords(copy.state.getRoot(), Long.MAX_VALUE);
+      checkInvariant(step.failures().isEmpty(), "a store is damaged: %s", step.failures());
+      byteCount += step.byteCount();
+    }
+    return byteCount;
   }
 
   long getStateBytes() {
@@ -115,7 +141,7 @@ final class CopyHost {
 
   /** Receives, orders, executes and signs one batch of each shard. */
   void runRound(List<byte[]> encodedBatches, long logTimeMs, boolean syncsLog)
-      throws InvalidMessageException {
+      throws InvalidMessageException, IOException {
     List<Batch> batches = new ArrayList<>();
     for (byte[] encoded : encodedBatches) {
       ByteString bytes = UnsafeByteOperations.unsafeWrap(encoded);
@@ -138,7 +164,7 @@ final class CopyHost {
           CompletableFuture.supplyAsync(
                   () -> executor.executeBatch(copy.state, entry, batch, clients, service), worker)
               .join();
-      checkResults(executed);
+      recordAnswers(executed);
       copy.state = executed.state();
       copy.entry.setPreviousOrderHash(executed.header().getOrderHash());
       appendRecord(Table.REPLICA_ORDER, copy.entry, entry.toByteString());
@@ -180,12 +206,12 @@ final class CopyHost {
     }
   }
 
-  private void checkResults(ExecutedBatch executed) {
+  private void recordAnswers(ExecutedBatch executed) throws IOException {
     for (Result result : executed.results()) {
       checkInvariant(
           result.getStatus() == ResultStatus.RESULT_STATUS_EXECUTED, "a request was not executed");
+      answers.writeBytesNoTag(result.getPayload());
     }
-    resultChecksum += executed.header().getResultsRoot().asReadOnlyByteBuffer().getLong();
   }
 
   private void startVersion(Copy copy, long logTimeMs) {
@@ -195,12 +221,14 @@ final class CopyHost {
     copy.write = CompletableFuture.runAsync(() -> writeVersion(copy, state), versionWriter);
   }
 
-  private static void writeVersion(Copy copy, ObjectState state) {
+  private void writeVersion(Copy copy, ObjectState state) {
+    long startNs = System.nanoTime();
     try {
       copy.store.listRoots().reversed().stream()
           .skip(RETAINED_VERSIONS - 1)
           .forEach(copy.store::deleteVersion);
       copy.states.writeState(state);
+      versionMs.addValue((System.nanoTime() - startNs) / 1e6);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

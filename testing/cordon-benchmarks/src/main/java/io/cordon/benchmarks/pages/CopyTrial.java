@@ -1,5 +1,11 @@
 package io.cordon.benchmarks.pages;
 
+import static io.cordon.protocol.Invariants.checkInvariant;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.cordon.api.Service;
 import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectDirectory;
@@ -13,24 +19,29 @@ import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.storage.StateDirectories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
 /**
  * Measures the processor time that one host's copies take for a request. The arguments are {@code
  * load} or {@code run}, and a directory; the settings are system properties. See
  * docs/page-store.md.
  *
- * <p>A run first ages the states without pacing, and then measures paced rounds. A compaction pass
- * is rarer than that measurement is long, so compaction runs and is timed only in the first phase.
+ * <p>A run first ages the states without pacing, and then measures paced rounds. Compaction runs on
+ * its own thread throughout. Its passes can be rarer than the paced phase is long, so its time is
+ * that of both phases. Afterwards the run scrubs the states, and compares every answer with a
+ * {@link CopyModel}.
  */
 public final class CopyTrial {
   private static final int SHARD_COUNT = Integer.getInteger("shards", 2);
@@ -47,25 +58,50 @@ public final class CopyTrial {
   private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 115) << 20;
   private static final long ROUND_MS = 50;
   private static final int ROUND_REQUESTS = (int) (REQUESTS_PER_S * ROUND_MS / 1_000);
-  private static final int ROUNDS_PER_COMPACTION = 20;
+  private static final int AGING_ROUNDS_PER_SYNC = 20;
+  private static final long COMPACTION_PAUSE_NS = 200_000_000;
+
+  /** For profiling. The report then ends with "unchecked". */
+  private static final boolean SKIPS_CHECKS = Boolean.getBoolean("unchecked");
+
+  /** One line of the file {@code runs}, from which the model repeats the directory's history. */
+  private record Run(int seed, int roundRequestCount, int roundCount) {
+    static Run parseRun(String line) {
+      int[] fields = Arrays.stream(line.split(" ", 3)).mapToInt(Integer::parseInt).toArray();
+      return new Run(fields[0], fields[1], fields[2]);
+    }
+
+    String formatRun() {
+      return seed + " " + roundRequestCount + " " + roundCount;
+    }
+
+    /** The first round is 1. */
+    long getLogTimeMs(int round) {
+      return CopyWorkload.PRELOAD_TIME_MS + seed * 86_400_000L + round * ROUND_MS;
+    }
+  }
 
   private final Service service = new PrescriptionService().findRevision(REVISION).orElseThrow();
   private final CopyWorkload workload =
       new CopyWorkload(SHARD_COUNT, OBJECTS_PER_SHARD, PRESCRIPTION_COUNT, SEED);
   private final PageDirectory pages;
-  private long logTimeMs = CopyWorkload.PRELOAD_TIME_MS + SEED * 86_400_000L;
-  private long peakFileBytes;
+  private volatile long peakFileBytes;
 
   private CopyTrial(Path directory) {
     pages = new PageDirectory(new StateDirectories(directory), GROUP_CACHE_BYTES);
   }
 
   public static void main(String[] arguments) throws IOException, InvalidMessageException {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, error) -> {
+          error.printStackTrace();
+          Runtime.getRuntime().halt(1);
+        });
     Path directory = Files.createDirectories(Path.of(arguments[1]));
     CopyTrial trial = new CopyTrial(directory.resolve("pages"));
     switch (arguments[0]) {
       case "load" -> trial.loadStates();
-      case "run" -> trial.runTrial(directory.resolve("log-" + SEED));
+      case "run" -> trial.runTrial(directory);
       default -> throw new IllegalArgumentException("the first argument must be load or run");
     }
     Runtime.getRuntime().halt(0);
@@ -91,79 +127,112 @@ public final class CopyTrial {
     StateBuilder builder = new StateBuilder();
     for (int prescription = 0; prescription < PRESCRIPTION_COUNT; prescription++) {
       if (objectsByPrescription[prescription] == object) {
-        PreloadContext context = new PreloadContext();
-        CopyWorkload.listPreloadRequests(
-            prescription,
-            (client, payload) -> {
-              context.callerId = client;
-              service.execute(context, payload);
-            });
+        MapContext context = new MapContext();
+        context.preloadPrescription(service, prescription);
         context.addEntries(builder);
       }
     }
     return builder.buildState();
   }
 
-  private void runTrial(Path logDirectory) throws IOException, InvalidMessageException {
-    ClusterIdentity cluster =
-        TestCluster.newBuilder()
-            .setObjects(SHARD_COUNT * OBJECTS_PER_SHARD, /* replicaCount= */ 4)
-            .setShardCount(SHARD_COUNT)
-            .setClientCount(CopyWorkload.CLIENT_COUNT)
-            .setServiceRevision(REVISION)
-            .build()
-            .getIdentity();
-    CopyHost host = new CopyHost(cluster, service, pages, logDirectory);
-    double compactionUs = ageStates(host);
-    List<List<byte[]>> rounds = new ArrayList<>();
-    for (int round = 1; round <= MEASURED_S * 1_000L / ROUND_MS; round++) {
-      rounds.add(workload.createRound(ROUND_REQUESTS, logTimeMs + round * ROUND_MS));
+  private void runTrial(Path directory) throws IOException, InvalidMessageException {
+    CopyHost host = new CopyHost(createCluster(), service, pages, directory.resolve("log-" + SEED));
+    int agingRoundCount = AGING_REQUEST_COUNT / ROUND_REQUESTS;
+    Run run =
+        new Run(SEED, ROUND_REQUESTS, agingRoundCount + (int) (MEASURED_S * 1_000 / ROUND_MS));
+    double startDiskRatio = (double) pages.getFileBytes() / host.getStateBytes();
+    Thread compactor = Thread.ofPlatform().name("compaction").start(this::compactStores);
+    for (int round = 1; round <= agingRoundCount; round++) {
+      long logTimeMs = run.getLogTimeMs(round);
+      host.runRound(
+          workload.createRound(ROUND_REQUESTS, logTimeMs),
+          logTimeMs,
+          /* syncsLog= */ round % AGING_ROUNDS_PER_SYNC == 0);
     }
+    String report = measureRounds(host, run, agingRoundCount + 1, compactor);
+    double stateBytes = (double) host.getStateBytes();
+    System.out.printf(
+        Locale.ROOT,
+        "%s disk/state={start=%.2f, peak=%.2f, end=%.2f}%n",
+        report,
+        startDiskRatio,
+        peakFileBytes / stateBytes,
+        pages.getFileBytes() / stateBytes);
+    System.out.println(SKIPS_CHECKS ? "unchecked" : checkRun(host, run, directory.resolve("runs")));
+  }
+
+  private static ClusterIdentity createCluster() {
+    return TestCluster.newBuilder()
+        .setObjects(SHARD_COUNT * OBJECTS_PER_SHARD, /* replicaCount= */ 4)
+        .setShardCount(SHARD_COUNT)
+        .setClientCount(CopyWorkload.CLIENT_COUNT)
+        .setServiceRevision(REVISION)
+        .build()
+        .getIdentity();
+  }
+
+  private String measureRounds(CopyHost host, Run run, int firstRound, Thread compactor)
+      throws IOException, InvalidMessageException {
+    List<List<byte[]>> rounds = new ArrayList<>();
+    for (int round = firstRound; round <= run.roundCount; round++) {
+      rounds.add(workload.createRound(ROUND_REQUESTS, run.getLogTimeMs(round)));
+    }
+    host.waitForVersions();
+    host.getVersionMs().clear();
+    DescriptiveStatistics roundMs = new DescriptiveStatistics();
     System.out.println("measuring");
     TrialMeter meter = new TrialMeter();
     long dueNs = System.nanoTime();
-    for (List<byte[]> round : rounds) {
-      logTimeMs += ROUND_MS;
-      host.runRound(round, logTimeMs, /* syncsLog= */ true);
+    for (int index = 0; index < rounds.size(); index++) {
+      host.runRound(rounds.get(index), run.getLogTimeMs(firstRound + index), /* syncsLog= */ true);
+      roundMs.addValue((System.nanoTime() - dueNs) / 1e6);
       dueNs += ROUND_MS * 1_000_000;
       LockSupport.parkNanos(dueNs - System.nanoTime());
     }
     host.waitForVersions();
-    System.out.printf(
-        Locale.ROOT,
-        "%s peak_disk/state=%.2f result_checksum=%x%n",
-        meter.formatReport((long) rounds.size() * ROUND_REQUESTS, compactionUs),
-        (double) peakFileBytes / host.getStateBytes(),
-        host.getResultChecksum());
+    long compactionNs = ManagementFactory.getThreadMXBean().getThreadCpuTime(compactor.threadId());
+    return meter.formatReport(
+            (long) rounds.size() * ROUND_REQUESTS,
+            compactionNs / 1e3 / run.roundCount / ROUND_REQUESTS)
+        + TrialMeter.formatPercentiles("round_ms", roundMs)
+        + TrialMeter.formatPercentiles("version_ms", host.getVersionMs());
   }
 
-  /**
-   * Returns compaction's microseconds for a request: its cost for each reclaimed byte, times the
-   * bytes by which a request grows the files. It is NaN if no pass has run.
-   */
-  private double ageStates(CopyHost host) throws IOException, InvalidMessageException {
-    long compactionNs = 0;
-    long reclaimedBytes = 0;
-    long startFileBytes = pages.getFileBytes();
-    for (int round = 1; round <= AGING_REQUEST_COUNT / ROUND_REQUESTS; round++) {
-      logTimeMs += ROUND_MS;
-      boolean compacts = round % ROUNDS_PER_COMPACTION == 0;
-      host.runRound(workload.createRound(ROUND_REQUESTS, logTimeMs), logTimeMs, compacts);
-      if (compacts) {
-        host.waitForVersions();
-        long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        reclaimedBytes += pages.getFileBytes();
-        do {
-          peakFileBytes = Math.max(peakFileBytes, pages.getFileBytes());
-        } while (pages.runCompactionStep());
-        reclaimedBytes -= pages.getFileBytes();
-        compactionNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+  private String checkRun(CopyHost host, Run run, Path runsFile) throws IOException {
+    long scrubbedBytes = host.scrubStates();
+    checkInvariant(scrubbedBytes == host.getStateBytes(), "the scrub read %d bytes", scrubbedBytes);
+    Files.writeString(runsFile, run.formatRun() + "\n", CREATE, APPEND);
+    CopyModel model = new CopyModel(service, PRESCRIPTION_COUNT, SHARD_COUNT * OBJECTS_PER_SHARD);
+    CodedInputStream answers = host.readAnswers();
+    for (Run replayed : Files.readAllLines(runsFile).stream().map(Run::parseRun).toList()) {
+      CopyWorkload requests =
+          new CopyWorkload(SHARD_COUNT, OBJECTS_PER_SHARD, PRESCRIPTION_COUNT, replayed.seed);
+      requests.setPrescriptionListener(model::preloadPrescription);
+      for (int round = 1; round <= replayed.roundCount; round++) {
+        long logTimeMs = replayed.getLogTimeMs(round);
+        List<ByteString> expectedAnswers =
+            model.executeRound(
+                requests.createRound(replayed.roundRequestCount, logTimeMs), logTimeMs);
+        if (replayed.equals(run)) {
+          CopyModel.compareAnswers(expectedAnswers, answers, round);
+        }
       }
     }
-    host.waitForVersions();
-    long addedBytes = pages.getFileBytes() + reclaimedBytes - startFileBytes;
-    return reclaimedBytes == 0
-        ? Double.NaN
-        : compactionNs / 1e3 / reclaimedBytes * addedBytes / AGING_REQUEST_COUNT;
+    checkInvariant(answers.isAtEnd(), "the host gave more answers than the model");
+    return "correct_answers=%d scrubbed_bytes=%d"
+        .formatted(run.roundCount * run.roundRequestCount, scrubbedBytes);
+  }
+
+  private void compactStores() {
+    try {
+      while (true) {
+        peakFileBytes = Math.max(peakFileBytes, pages.getFileBytes());
+        if (!pages.runCompactionStep()) {
+          LockSupport.parkNanos(COMPACTION_PAUSE_NS);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

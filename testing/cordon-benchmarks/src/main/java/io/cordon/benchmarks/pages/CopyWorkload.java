@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import org.apache.commons.math3.distribution.ZipfDistribution;
 import org.apache.commons.math3.random.Well19937c;
 
@@ -47,6 +48,7 @@ final class CopyWorkload {
   private final SplittableRandom random;
   private final ZipfDistribution ranks;
   private final Claim[] recentClaims = new Claim[RECENT_CLAIM_COUNT];
+  private IntConsumer prescriptionListener = _ -> {};
   private int claimCount;
   private int registeredCount;
 
@@ -59,6 +61,11 @@ final class CopyWorkload {
     ranks =
         new ZipfDistribution(
             new Well19937c(seed), prescriptionCount * RANKS_PER_PRESCRIPTION, /* exponent= */ 0.99);
+  }
+
+  /** {@code listener} gets the prescription of each later request. */
+  void setPrescriptionListener(IntConsumer listener) {
+    prescriptionListener = listener;
   }
 
   int getObject(int prescription) {
@@ -152,6 +159,7 @@ final class CopyWorkload {
   }
 
   private Request.Builder createRequest(int prescription, int client, PrescriptionRequest request) {
+    prescriptionListener.accept(prescription);
     return Request.newBuilder()
         .setClient(client)
         .setObject(getObject(prescription))

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
 /** What the measured rounds of a {@link CopyTrial} cost. It needs Linux's /proc. */
 final class TrialMeter {
@@ -16,17 +17,18 @@ final class TrialMeter {
 
   TrialMeter() throws IOException {}
 
-  /** The total omits the compilers, whose work ends after a few minutes. */
+  /** The total omits the compilers, whose work ends after a few minutes, and a profiler. */
   String formatReport(long requestCount, double compactionUs) throws IOException {
     long readCount = readProcessCounter("io", "syscr") - startReadCount;
-    Map<String, Double> costsUs = new TreeMap<>(Map.of("compaction", compactionUs));
+    Map<String, Double> costsUs = new TreeMap<>();
     readCpuNsByThread()
         .forEach(
             (name, cpuNs) ->
                 costsUs.put(
                     name,
                     (cpuNs - startCpuNsByThread.getOrDefault(name, 0L)) / 1e3 / requestCount));
-    costsUs.keySet().removeIf(name -> name.contains("Compiler"));
+    costsUs.put("compaction", compactionUs);
+    costsUs.keySet().removeIf(name -> name.contains("Compiler") || name.equals("Attach Listener"));
     double totalUs = costsUs.values().stream().mapToDouble(costUs -> costUs).sum();
     costsUs.values().removeIf(costUs -> costUs < 0.1);
     costsUs.replaceAll((_, costUs) -> Math.rint(10 * costUs) / 10);
@@ -38,6 +40,16 @@ final class TrialMeter {
         (double) readCount / requestCount,
         (readProcessCounter("io", "wchar") - startWrittenBytes) / 1e3 / requestCount,
         readProcessCounter("status", "VmHWM") >> 10);
+  }
+
+  static String formatPercentiles(String name, DescriptiveStatistics values) {
+    return String.format(
+        Locale.ROOT,
+        " %s={p50=%.1f, p99=%.1f, max=%.1f}",
+        name,
+        values.getPercentile(50),
+        values.getPercentile(99),
+        values.getMax());
   }
 
   private static Map<String, Long> readCpuNsByThread() throws IOException {

@@ -1,5 +1,6 @@
 package io.cordon.benchmarks.pages;
 
+import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.StateBuilder;
 import java.nio.ByteBuffer;
@@ -7,12 +8,32 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Collects the entries of one prescription, without a trie. */
-final class PreloadContext implements ServiceContext {
+/** A service's entries in a hash map. None of them expires during a trial. */
+final class MapContext implements ServiceContext {
   private final Map<ByteBuffer, byte[]> valuesByKey = new HashMap<>();
   private long expiryMs;
-  int callerId;
+  private int callerId;
+  private long logTimeMs;
+  private int objectIndex;
+  private int objectCount;
 
+  void setCall(int callerId, long logTimeMs, int objectIndex, int objectCount) {
+    this.callerId = callerId;
+    this.logTimeMs = logTimeMs;
+    this.objectIndex = objectIndex;
+    this.objectCount = objectCount;
+  }
+
+  void preloadPrescription(Service service, int prescription) {
+    CopyWorkload.listPreloadRequests(
+        prescription,
+        (client, payload) -> {
+          setCall(client, CopyWorkload.PRELOAD_TIME_MS, /* objectIndex= */ 0, /* objectCount= */ 1);
+          service.execute(this, payload);
+        });
+  }
+
+  /** Gives every entry the expiry of the last write. */
   void addEntries(StateBuilder builder) {
     valuesByKey.forEach((key, value) -> builder.put(key.array(), value, expiryMs));
   }
@@ -50,17 +71,17 @@ final class PreloadContext implements ServiceContext {
 
   @Override
   public long getLogTimeMs() {
-    return CopyWorkload.PRELOAD_TIME_MS;
+    return logTimeMs;
   }
 
   @Override
   public int getObjectIndex() {
-    return 0;
+    return objectIndex;
   }
 
   @Override
   public int getObjectCount() {
-    return 1;
+    return objectCount;
   }
 
   @Override
