@@ -2,6 +2,7 @@ package io.cordon.client;
 
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClientActions;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.proto.ChangeLedger;
 import io.cordon.protocol.proto.Client;
@@ -56,7 +57,9 @@ public record History(VerifiedState state, List<ManagementRecord> records) {
     ChangeLedger ledger = ChangeLedger.getDefaultInstance();
     for (ManagementRecord record : records) {
       long sequence = ChangeLedgers.getRecordedSequence(record.getOperatorChange());
-      if (record.hasOperatorChange() && sequence >= change.getSequence()) {
+      if (record.hasOperatorChange()
+          && !Delegates.isDelegated(record.getOperatorChange().getChange().getChange())
+          && sequence >= change.getSequence()) {
         ledger =
             ChangeLedgers.recordChange(
                 ledger, record.getOperatorChange().getChange().getChange(), sequence);

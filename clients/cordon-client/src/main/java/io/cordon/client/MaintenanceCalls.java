@@ -20,12 +20,13 @@ import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ManagerMessage.ReplyCase;
+import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.StateOffers;
 import io.cordon.protocol.proto.StateProof;
 import java.io.IOException;
 import java.util.List;
 
-/** Signed calls to one host. A failure names the host and its reason. It is thread-safe. */
+/** Signed calls, most to one host. A failure names the host and its reason. It is thread-safe. */
 public final class MaintenanceCalls {
   /** The slowest supported link, 512 kbit/s. A backup's four parallel chunks then take 33 s. */
   public static final int MIN_BYTES_PER_MS = 64;
@@ -60,6 +61,14 @@ public final class MaintenanceCalls {
             .setDrainCommand(
                 DrainCommand.newBuilder().setInstruction(instruction).setSignature(signature)),
         ReplyCase.ACCEPTED);
+  }
+
+  /** Signs and submits a responder's or registrar's change. The result has only its record. */
+  public History submitDelegatedChange(
+      List<OperatorAction> actions, ByteString publicKey, Signer signer, long timeoutMs)
+      throws IOException {
+    return new DelegatedChangeSubmitter(queries, publicKey, signer)
+        .submitActions(actions, new Deadline(timeoutMs));
   }
 
   /** Returns a standby's latest certified cluster state. The caller verifies it. */

@@ -1,6 +1,7 @@
 package io.cordon.client;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClientActions;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EnrolledClients;
@@ -35,7 +36,7 @@ final class Revocations {
   private record KeyChange(Client client, long sequence) {}
 
   /** The entries that operator changes wrote, by client id. */
-  private record Changes(Map<Integer, KeyChange> clients, long operatorSequence) {}
+  private record Changes(Map<Integer, KeyChange> clients, long configChangeCount) {}
 
   /** A cached result of {@link ClientKey#findMaxDeadlineMs}. */
   private record KeyCheck(Client client, ClientKey key, long maxDeadlineMs) {}
@@ -147,9 +148,9 @@ final class Revocations {
 
   /** Downloads the history if a known state has further operator changes. */
   synchronized void downloadChanges() throws IOException {
-    long operatorSequence = queries.getKnownGlobalState().getOperatorSequence();
+    long configChangeCount = ChangeLedgers.countConfigChanges(queries.getKnownGlobalState());
     Changes known = changes;
-    if (operatorSequence > (known == null ? 0 : known.operatorSequence())) {
+    if (configChangeCount > (known == null ? 0 : known.configChangeCount())) {
       adoptHistory(queries.fetchOperatorChanges(new Deadline(HISTORY_TIMEOUT_MS)));
     } else if (known == null && queries.findNewestState() != null) {
       changes = new Changes(Map.of(), 0);
@@ -163,7 +164,8 @@ final class Revocations {
           .forEach(
               client -> clients.put(client.getId(), new KeyChange(client, record.getSequence())));
     }
-    changes = new Changes(clients, history.state().getGlobalState().getOperatorSequence());
+    changes =
+        new Changes(clients, ChangeLedgers.countConfigChanges(history.state().getGlobalState()));
     idsByPublicKey = indexKeys(history.listKeyHolders(cluster.getGenesis()));
   }
 

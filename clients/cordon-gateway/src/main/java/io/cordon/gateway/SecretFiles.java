@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Files with a token or a password, to which other users must have no access. */
-final class SecretFiles {
+public final class SecretFiles {
   static final int MIN_TOKEN_LENGTH = 32;
 
   private static final Pattern TOKEN =
@@ -29,7 +29,7 @@ final class SecretFiles {
   /**
    * Returns the tokens in {@code file}, one a line. An absent file is created with a random one.
    */
-  static List<String> readOrCreateTokens(Path file) throws IOException {
+  public static List<String> readOrCreateTokens(Path file) throws IOException {
     if (Files.notExists(file)) {
       byte[] token = new byte[TOKEN_BYTES];
       new SecureRandom().nextBytes(token);

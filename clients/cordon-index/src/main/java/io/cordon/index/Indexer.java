@@ -13,6 +13,7 @@ import io.cordon.client.changefeed.ChangeFeed;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ServiceVersion;
 import io.cordon.setup.ServiceSpec;
@@ -33,7 +34,7 @@ public final class Indexer {
   private long changeCount;
 
   /** The operator changes up to this one are reflected in the writer's horizons. */
-  private long operatorSequence;
+  private long configChangeCount;
 
   public Indexer(
       CordonClient client, ClientKey key, FeedOptions options, Consumer<String> progress) {
@@ -102,12 +103,12 @@ public final class Indexer {
         .ifPresent(
             retentionMs ->
                 writer.addHorizon(state.getLogTimeMs(), state.getLogTimeMs() - retentionMs));
-    if (state.getGlobalState().getOperatorSequence() > operatorSequence) {
+    if (ChangeLedgers.countConfigChanges(state.getGlobalState()) > configChangeCount) {
       // Only the configuration records what an earlier, shorter retention has deleted.
       CertifiedSnapshot snapshot = ConnectedHosts.fetchSnapshotSince(client, key, state);
       writer.addHorizon(
           snapshot.getStatement().getLogTimeMs(), snapshot.reader().getConfig().getMinHorizonMs());
-      operatorSequence = state.getGlobalState().getOperatorSequence();
+      configChangeCount = ChangeLedgers.countConfigChanges(state.getGlobalState());
     }
     return state;
   }

@@ -443,7 +443,7 @@ public final class ClusterStateMachine {
     suspicion.convictSuspects();
     viewChanges.removeResignedReplicas();
     CapacityUpgrade.applyIfPending(state, epochs);
-    operatorChanges.applyPendingChange();
+    operatorChanges.applyChanges(sweepDue);
     if (state.changes.update.hasMembership()) {
       complaints.updateLevels();
     }

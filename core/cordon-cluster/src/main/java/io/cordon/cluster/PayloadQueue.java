@@ -7,6 +7,7 @@ import io.cordon.cluster.ordering.PackedVotes;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.Bundles;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.PayloadSection;
@@ -37,9 +38,12 @@ public final class PayloadQueue {
   /** For the framing of the vote columns, and a version announcement. */
   private static final int RESERVED_BYTES = 64;
 
+  /** {@code delegateKey} is empty for a change of the operators. */
+  private record QueuedChange(ByteString delegateKey, ByteString encoding) {}
+
   private final Map<PayloadSection, SectionQueue<Object>> queues =
       new EnumMap<>(PayloadSection.class);
-  private final ArrayDeque<ByteString> operatorChanges = new ArrayDeque<>();
+  private final ArrayDeque<QueuedChange> operatorChanges = new ArrayDeque<>();
 
   /** The bytes of the first operator change that earlier blocks have carried. */
   private int changeOffset;
@@ -62,13 +66,22 @@ public final class PayloadQueue {
         }
       }
     }
-    for (SignedOperatorChange change : payload.getOperatorChangesList()) {
-      ByteString encoding = change.toByteString();
-      if (encoding.size() <= Limits.MAX_OPERATOR_CHANGE_BYTES
-          && operatorChanges.size() < MAX_QUEUED_CHANGES
-          && !operatorChanges.contains(encoding)) {
-        operatorChanges.add(encoding);
-      }
+    payload.getOperatorChangesList().forEach(this::addChange);
+  }
+
+  /** Each delegate has one position, so that it cannot displace the operators or another one. */
+  private void addChange(SignedOperatorChange change) {
+    QueuedChange added =
+        new QueuedChange(change.getChange().getDelegateKey(), change.toByteString());
+    long ownCount =
+        operatorChanges.stream()
+            .filter(other -> other.delegateKey().equals(added.delegateKey()))
+            .count();
+    if (added.encoding().size() <= Limits.MAX_OPERATOR_CHANGE_BYTES
+        && ownCount < (added.delegateKey().isEmpty() ? MAX_QUEUED_CHANGES : 1)
+        && operatorChanges.size() < MAX_QUEUED_CHANGES + 2 * Delegates.MAX_KEYS_PER_SCOPE
+        && !operatorChanges.contains(added)) {
+      operatorChanges.add(added);
     }
   }
 
@@ -161,9 +174,10 @@ public final class PayloadQueue {
   }
 
   private void queueNextFragment() {
-    if (!(operatorChanges.peekFirst() instanceof ByteString change)) {
+    if (!(operatorChanges.peekFirst() instanceof QueuedChange first)) {
       return;
     }
+    ByteString change = first.encoding();
     int endOffset = Math.min(change.size(), changeOffset + Limits.CHANGE_FRAGMENT_BYTES);
     boolean last = endOffset == change.size();
     addRecord(

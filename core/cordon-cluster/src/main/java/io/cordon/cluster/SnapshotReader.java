@@ -10,6 +10,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ChangeLedger;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.protocol.proto.Delegate;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
@@ -140,6 +141,10 @@ public final class SnapshotReader {
 
   public List<ByteString> listFormerOperatorKeys() {
     return record.getOperators().getFormerKeysList();
+  }
+
+  public List<Delegate> listDelegates() {
+    return record.getOperators().getDelegatesList();
   }
 
   public OperatorPolicy getOperators() {

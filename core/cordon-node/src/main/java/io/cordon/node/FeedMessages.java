@@ -13,6 +13,7 @@ import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.proto.PurgatoryEntry;
+import io.cordon.protocol.proto.Quarantine;
 
 /**
  * Decodes the FEED channel. Its senders are hosts of this domain, whose statements about the log
@@ -58,6 +59,9 @@ final class FeedMessages {
   }
 
   private static void checkGlobalState(GlobalState globalState) throws InvalidMessageException {
+    for (Quarantine quarantine : globalState.getQuarantinesList()) {
+      checkIndex("domain", quarantine.getDomain(), MAX_INDEX_COUNT);
+    }
     for (PurgatoryEntry entry : globalState.getPurgatoryList()) {
       checkIndex("host", entry.getHost(), MAX_INDEX_COUNT);
     }

@@ -2,6 +2,7 @@ package io.cordon.node;
 
 import com.google.protobuf.ByteString;
 import io.cordon.node.proto.FeedMessage;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
@@ -23,7 +24,7 @@ final class StateProofCopy {
   private static final StorageKey KEY = new StorageKey(Table.STATE_PROOF, 0, 0);
   private static final long MAX_AGE_MS = TimeUnit.HOURS.toMillis(1);
 
-  private record Version(long epoch, long operatorSequence, int shardCount) {}
+  private record Version(long epoch, long configChangeCount, int shardCount) {}
 
   private final Environment environment;
   private final LocalClusterState clusterState;
@@ -57,7 +58,7 @@ final class StateProofCopy {
     Version latest =
         new Version(
             clusterState.getRoster().getEpoch(),
-            clusterState.getGlobalState().getOperatorSequence(),
+            ChangeLedgers.countConfigChanges(clusterState.getGlobalState()),
             clusterState.getShardCount());
     if (!latest.equals(version) || clusterState.getLogTimeMs() - minCommitTimeMs > MAX_AGE_MS) {
       version = latest;

@@ -2,6 +2,7 @@ package io.cordon.protocol;
 
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.proto.ChangeLedger;
+import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
@@ -84,6 +85,11 @@ public final class ChangeLedgers {
         .build();
   }
 
+  /** Returns a count that rises with each change that can have altered the configuration. */
+  public static long countConfigChanges(GlobalState globalState) {
+    return globalState.getOperatorSequence() + globalState.getRegistrarChangeCount();
+  }
+
   /** Returns the index of a recorded change among all recorded changes. */
   public static long getRecordedSequence(OperatorChangeOutcome outcome) {
     return outcome.getChange().getChange().getSequence() + outcome.getSequenceOffset();
@@ -119,6 +125,10 @@ public final class ChangeLedgers {
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY ->
           ClientActions.findClient(action).stream().map(client -> "client " + client.getName());
       case SET_SERVICE -> Stream.of("the service");
+      case QUARANTINE -> Stream.of("the quarantines");
+      case LIFT_QUARANTINE -> Stream.of("the quarantine of " + action.getLiftQuarantine());
+      case SET_RESPONDERS -> Stream.of("the responders");
+      case SET_REGISTRARS -> Stream.of("the registrars");
       case SET_OPERATORS -> Stream.of("the operators");
       case CONFIRM_TIME_MS -> Stream.of("the time");
       case SET_PROTOCOL_VERSION, ACTION_NOT_SET -> Stream.of("the protocol");

@@ -23,6 +23,7 @@ public final class LocalClusterState {
   private final OrderHead[] heads;
   private final Map<Integer, BitSet> placedShardsByHost = new HashMap<>();
   private final BitSet lateDomainHosts = new BitSet();
+  private BitSet quarantinedHosts = new BitSet();
   private ShardMap shardMap;
   private ClientDirectory clients;
   private Roster roster;
@@ -52,6 +53,7 @@ public final class LocalClusterState {
     }
     if (update.hasGlobalState()) {
       globalState = update.getGlobalState();
+      quarantinedHosts = Quarantines.findHosts(roster, globalState.getQuarantinesList());
       lateDomainHosts.clear();
       globalState
           .getPurgatoryList()
@@ -105,6 +107,11 @@ public final class LocalClusterState {
   /** Returns whether the log displaces all members on {@code host} without further complaints. */
   public boolean isInLateDomain(int host) {
     return lateDomainHosts.get(host);
+  }
+
+  /** Returns whether {@code host} must get no request data. */
+  public boolean isQuarantined(int host) {
+    return host >= 0 && quarantinedHosts.get(host);
   }
 
   public ShardMap getShardMap() {

@@ -134,6 +134,8 @@ public enum ProtocolFeature {
   /** New heights of a jar run under the current containment version. */
   CURRENT_CONTAINMENT(6),
 
+  /** Responders can quarantine hosts, and registrars can enrol and revoke pharmacies. */
+  DELEGATES(6),
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

@@ -13,6 +13,7 @@ import io.cordon.client.changefeed.FeedCursor;
 import io.cordon.client.changefeed.FeedException;
 import io.cordon.client.changefeed.FeedOptions;
 import io.cordon.client.changefeed.FeedPage;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ChangeBlock;
@@ -219,8 +220,8 @@ public final class ArchiveWriter {
     VerifiedState state = client.fetchStatus(timeoutMs);
     if (provenState != null
         && state.getRoster().getEpoch() <= provenState.getRoster().getEpoch()
-        && state.getGlobalState().getOperatorSequence()
-            <= provenState.getGlobalState().getOperatorSequence()
+        && ChangeLedgers.countConfigChanges(state.getGlobalState())
+            <= ChangeLedgers.countConfigChanges(provenState.getGlobalState())
         && !state.getGlobalState().getExclusionAlarm()) {
       return provenState;
     }

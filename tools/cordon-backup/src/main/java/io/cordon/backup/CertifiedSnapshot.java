@@ -96,6 +96,7 @@ public record CertifiedSnapshot(StateProof proof, SnapshotReader reader) {
         genesis,
         new Roster(reader.getMembership()),
         reader.getOperators(),
+        reader.listDelegates(),
         reader.listFormerOperatorKeys(),
         reader.getConfig().getService(),
         IntStream.range(0, genesis.getObjectsCount())

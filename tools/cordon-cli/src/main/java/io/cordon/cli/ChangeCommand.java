@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       ChangePrepareCommand.class,
       ChangeSignCommand.class,
       ChangeSubmitCommand.class,
+      ChangeApplyCommand.class,
       ChangeListCommand.class
     })
 final class ChangeCommand {}

@@ -35,11 +35,20 @@ public final class CordonCommand {
 
   private static final List<String> SHORT_ONLINE_COMMANDS =
       List.of(
-          "request", "status", "top", "wait", "drain", "change", "clients", "epochs", "audit",
-          "backup");
+          "request",
+          "status",
+          "top",
+          "wait",
+          "drain",
+          "change",
+          "clients",
+          "epochs",
+          "audit",
+          "backup",
+          "quarantine");
 
   private static final List<String> LONG_RUNNING_COMMANDS =
-      List.of("manager", "gateway", "changefeed", "index", "archive");
+      List.of("manager", "gateway", "changefeed", "index", "archive", "responder");
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
@@ -62,6 +71,8 @@ public final class CordonCommand {
           ChangeCommand.class,
           EpochsCommand.class,
           DrainCommand.class,
+          QuarantineCommand.class,
+          ResponderCommand.class,
           ChangefeedCommand.class,
           IndexCommand.class,
           SearchCommand.class,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "events",
     description = {
-      "Print the certified history of convictions, exclusions, purgatory, drains, splits and operator changes.",
+      "Print the certified history of convictions, exclusions, purgatory, quarantines, drains, splits and changes.",
       "With --json, each event is one JSON object on a line."
     })
 final class EventsCommand implements Callable<Integer> {

@@ -127,6 +127,7 @@ final class SpecCommand {
             initial,
             state.getRoster(),
             state.getGlobalState().getOperators(),
+            state.getGlobalState().getDelegatesList(),
             /* formerOperatorKeys= */ List.of(),
             state.getGlobalState().getService(),
             CertifiedSpec.computeReplicaCounts(initial, history.records()),

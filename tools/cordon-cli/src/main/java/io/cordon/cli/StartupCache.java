@@ -6,6 +6,7 @@ import io.cordon.client.ClientKey;
 import io.cordon.client.CordonClient;
 import io.cordon.client.VerifiedState;
 import io.cordon.manager.ClusterFiles;
+import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
@@ -85,7 +86,7 @@ record StartupCache(Path directory) {
         client
             .getCluster()
             .getClusterId()
-            .concat(Digests.encodeLong(state.getGlobalState().getOperatorSequence()));
+            .concat(Digests.encodeLong(ChangeLedgers.countConfigChanges(state.getGlobalState())));
     ByteString privateKey = KeyFile.readKey(keyFile).privateKey();
     ByteString clientId =
         getValue(

@@ -1,11 +1,13 @@
 package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.InitialShard;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Delegate;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -38,6 +40,7 @@ public record CertifiedSpec(
     Genesis genesis,
     Roster roster,
     OperatorPolicy operators,
+    List<Delegate> delegates,
     List<ByteString> formerOperatorKeys,
     ServiceVersion service,
     List<Integer> replicaCounts,
@@ -66,6 +69,15 @@ public record CertifiedSpec(
             .map(domain -> roster.getDomain(domain).getName())
             .toList());
     spec.put("operators", describeOperators());
+    for (Delegate.Scope scope :
+        List.of(Delegate.Scope.SCOPE_RESPONDER, Delegate.Scope.SCOPE_REGISTRAR)) {
+      List<ByteString> keys = Delegates.listKeys(delegates, scope);
+      if (!keys.isEmpty()) {
+        spec.put(
+            Delegates.formatScope(scope) + "s",
+            keys.stream().map(CertifiedSpec::formatKey).toList());
+      }
+    }
     spec.put("service", describeService(jarFile));
     spec.put("parameters", describeParameters());
     spec.put("domains", listTrustedDomains().stream().map(this::describeDomain).toList());

@@ -7,6 +7,7 @@ import io.cordon.cluster.operator.GenesisValidator;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.ObjectSet;
+import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.Client;
@@ -49,6 +50,9 @@ public final class ChangeReader {
   /** Log time follows any wall clock up to a confirmed time, so that time must be near. */
   public static final Duration MAX_CONFIRMATION_LEAD = Duration.ofHours(24);
 
+  /** The list of any other action repeats that action. */
+  private static final Set<String> KEY_LIST_ACTIONS = Set.of("set_responders", "set_registrars");
+
   private final CurrentState current;
   private final OperatorChange.Builder change = OperatorChange.newBuilder();
   private final MembershipActions membership;
@@ -82,6 +86,19 @@ public final class ChangeReader {
     readersByName.put("set_operators", this::setOperators);
     readersByName.put("rotate_operator_key", this::rotateOperatorKey);
     readersByName.put("set_service", this::setService);
+    readersByName.put("lift_quarantine", this::liftQuarantine);
+    readersByName.put(
+        "set_responders",
+        entry ->
+            change
+                .addActionsBuilder()
+                .setSetResponders(SpecReader.readDelegateKeys(entry.getItems())));
+    readersByName.put(
+        "set_registrars",
+        entry ->
+            change
+                .addActionsBuilder()
+                .setSetRegistrars(SpecReader.readDelegateKeys(entry.getItems())));
   }
 
   /** {@code keyDirectory} supplies the keys of new clients that have no {@code public_key}. */
@@ -119,12 +136,23 @@ public final class ChangeReader {
     for (SpecValue item : root.getItems()) {
       item.checkKeys(List.copyOf(readersByName.keySet()));
       for (SpecValue action : item.getFields().values()) {
-        for (SpecValue entry : action.getItems()) {
+        boolean takesList = KEY_LIST_ACTIONS.contains(action.name());
+        for (SpecValue entry : takesList ? List.of(action) : action.getItems()) {
           requireNonNull(readersByName.get(action.name())).readAction(entry);
         }
       }
     }
     membership.checkStandbys(root);
+  }
+
+  private void liftQuarantine(SpecValue entry) throws InvalidFileException {
+    String name = entry.getIdentifier();
+    if (current.globalState().getQuarantinesList().stream()
+        .noneMatch(quarantine -> Quarantines.isLiftedBy(current.roster(), quarantine, name))) {
+      throw entry.createError(
+          "no quarantine has the name " + name + "; 'cordon status' lists them");
+    }
+    change.addActionsBuilder().setLiftQuarantine(name);
   }
 
   private void freezeObject(SpecValue entry) throws InvalidFileException {

@@ -61,6 +61,10 @@ public final class ClusterDirectory {
     return root.resolve(AUDITOR_KEY_FILE_NAME);
   }
 
+  public Path getResponderKeyFile() {
+    return root.resolve("responder.key");
+  }
+
   public Path getOperatorKeyFile(int keyIndex) {
     return root.resolve("operators").resolve("operator-" + keyIndex + ".key");
   }

@@ -73,6 +73,11 @@ public final class ClusterInitializer {
         keysByFile.put(directory.getOperatorKeyFile(i), new KeyFile(key));
       }
     }
+    for (ByteString publicKey : genesis.getResponders().getPublicKeysList()) {
+      if (privateKeys.get(publicKey) instanceof ByteString key) {
+        keysByFile.put(directory.getResponderKeyFile(), new KeyFile(key));
+      }
+    }
     KeyFileWriter.writeKeys(keysByFile);
     return directory;
   }

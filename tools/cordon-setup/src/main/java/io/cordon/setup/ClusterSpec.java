@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.DelegateKeys;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -103,6 +104,12 @@ public final class ClusterSpec {
   /** If not empty, these replace the generated operator keys. */
   List<ByteString> operatorPublicKeys = List.of();
 
+  DelegateKeys responders = DelegateKeys.getDefaultInstance();
+  DelegateKeys registrars = DelegateKeys.getDefaultInstance();
+
+  /** Only a trial cluster on this machine generates a responder key. */
+  boolean generatesResponder;
+
   ClusterSpec() {}
 
   /**
@@ -122,6 +129,7 @@ public final class ClusterSpec {
     spec.addLoopbackHosts(domainCount, hostsPerDomain, DEFAULT_PORT);
     spec.addClients("client", clientCount, List.of(Role.ROLE_REGISTER, Role.ROLE_DISPENSE), 0);
     spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain);
+    spec.generatesResponder = true;
     return spec;
   }
 

@@ -71,7 +71,8 @@ public final class GenesisBuilder {
     List<ObjectSet> shards = builder.listShards(objects, membership);
     Parameters parameters = builder.buildParameters(shards.size());
     Genesis genesis =
-        Genesis.newBuilder()
+        builder
+            .createWithDelegates()
             .setFormatVersion(Limits.GENESIS_FORMAT_VERSION)
             .setName(spec.name)
             .setMinLogTimeMs(spec.minLogTimeMs)
@@ -95,6 +96,18 @@ public final class GenesisBuilder {
     }
     spec.service.validateSettings();
     return new GeneratedGenesis(genesis, builder.privateKeys);
+  }
+
+  private Genesis.Builder createWithDelegates() {
+    Genesis.Builder genesis = Genesis.newBuilder();
+    if (spec.generatesResponder) {
+      genesis.getRespondersBuilder().addPublicKeys(getOrGenerateKey(null));
+    } else if (spec.responders.getPublicKeysCount() > 0) {
+      genesis.setResponders(spec.responders);
+    }
+    return spec.registrars.getPublicKeysCount() > 0
+        ? genesis.setRegistrars(spec.registrars)
+        : genesis;
   }
 
   private static ByteString generateNonce() {

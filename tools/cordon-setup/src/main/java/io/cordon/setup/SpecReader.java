@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.files.InvalidFileException;
+import io.cordon.protocol.proto.DelegateKeys;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
 import java.nio.file.Path;
@@ -38,6 +39,8 @@ public final class SpecReader {
           "capacity",
           "clients",
           "operators",
+          "responders",
+          "registrars",
           "service",
           "parameters");
   static final List<String> HOST_KEYS =
@@ -66,6 +69,8 @@ public final class SpecReader {
       reader.readDomains();
       reader.readClients();
       reader.readOperators();
+      reader.spec.responders = readDelegateKeys(reader.root.getItems("responders"));
+      reader.spec.registrars = readDelegateKeys(reader.root.getItems("registrars"));
       if (readsService) {
         reader.readService();
       }
@@ -266,6 +271,27 @@ public final class SpecReader {
     spec.operatorThreshold =
         operators.getInteger(
             "threshold", 1, spec.operatorCount, Quorums.getMajority(spec.operatorCount));
+  }
+
+  /** An item is a key, or a mapping with {@code public_key} or {@code public_keys}. */
+  static DelegateKeys readDelegateKeys(List<SpecValue> items) throws InvalidFileException {
+    DelegateKeys.Builder keys = DelegateKeys.newBuilder();
+    for (SpecValue item : items) {
+      List<SpecValue> values = List.of(item);
+      if (!item.isScalar()) {
+        item.checkKeys(List.of("public_keys", "public_key"));
+        values =
+            item.getField(item.findField("public_key") == null ? "public_keys" : "public_key")
+                .getItems();
+      }
+      for (SpecValue value : values) {
+        if (keys.getPublicKeysList().contains(value.getPublicKey())) {
+          throw value.createError("the key is listed twice");
+        }
+        keys.addPublicKeys(value.getPublicKey());
+      }
+    }
+    return keys.build();
   }
 
   private void readService() throws InvalidFileException {

@@ -75,6 +75,7 @@ public final class HistoryAuditor {
   private final BitSet reportedHosts = new BitSet();
   private final BitSet reportedDomains = new BitSet();
   private final ShardAuditor shardAuditor;
+  private final QuarantineAuditor quarantineAuditor = new QuarantineAuditor(findings::add);
   private Roster roster;
 
   private HistoryAuditor(Genesis genesis) {
@@ -117,6 +118,7 @@ public final class HistoryAuditor {
       case MEMBERSHIP_CHANGE -> applyMembership(record.getMembershipChange().getMembership());
       case OPERATOR_CHANGE ->
           applyOperatorChange(record.getOperatorChange(), record.getLogTimeMs());
+      case QUARANTINE_CHANGE -> quarantineAuditor.applyChange(record, roster);
       case SHARD_SPLIT -> shardAuditor.applySplit(record.getShardSplit());
       default -> {}
     }
@@ -290,6 +292,7 @@ public final class HistoryAuditor {
       }
     }
     vacancies.forEach((shard, open) -> advanceVacancyTimes(shard, open, loads, durationMs));
+    quarantineAuditor.checkLoads(loads, roster, record.getCommitIndex());
   }
 
   /** Each spare domain can fill one vacancy, the oldest first. */
@@ -364,7 +367,9 @@ public final class HistoryAuditor {
   }
 
   private boolean acceptsReplicas(int host) {
-    return !purgatory.get(host) && !drainingHosts.get(host);
+    return !purgatory.get(host)
+        && !drainingHosts.get(host)
+        && !quarantineAuditor.isQuarantined(host, roster);
   }
 
   private String getDomainName(int domain) {

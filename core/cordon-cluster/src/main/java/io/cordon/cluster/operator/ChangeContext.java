@@ -160,6 +160,11 @@ public record ChangeContext(
     }
   }
 
+  public void validateRegistrarActions(List<OperatorAction> actions)
+      throws InvalidMessageException {
+    new ClientPlan(this).applyRegistrarActions(actions);
+  }
+
   /** Returns the result of {@code change} under the active protocol version. */
   OperatorPlan createPlan(OperatorChange change) throws InvalidMessageException {
     OperatorPlan plan = OperatorPlan.createPlan(this, change);

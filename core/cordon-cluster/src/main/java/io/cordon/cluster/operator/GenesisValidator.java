@@ -2,13 +2,16 @@ package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.Placement;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadLimits;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Client;
+import io.cordon.protocol.proto.Delegate;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.Host;
@@ -48,6 +51,11 @@ public final class GenesisValidator {
     validateEntryCounts(genesis.getMembership());
     validateMembership(genesis.getMembership());
     validateOperators(genesis.getOperators());
+    List<Delegate> delegates = Delegates.listInitialDelegates(genesis);
+    validateDelegates(delegates);
+    if (!ProtocolFeature.DELEGATES.isEnabled(genesis.getFormatVersion())) {
+      checkRange("count of responders and registrars", delegates.size(), 0, 0);
+    }
     validateService(genesis.getService());
     if (genesis.getFormatVersion() < 3) {
       checkRange("service containment_version", genesis.getService().getContainmentVersion(), 0, 0);
@@ -121,6 +129,19 @@ public final class GenesisValidator {
     Set<ByteString> publicKeys = new HashSet<>();
     for (ByteString publicKey : policy.getPublicKeysList()) {
       checkKey("operator key " + publicKeys.size(), publicKey, publicKeys);
+    }
+  }
+
+  static void validateDelegates(List<Delegate> delegates) throws InvalidMessageException {
+    Set<ByteString> publicKeys = new HashSet<>();
+    for (Delegate delegate : delegates) {
+      String subject = Delegates.formatScope(delegate.getScope()) + " key";
+      checkKey("a " + subject, delegate.getPublicKey(), publicKeys);
+      checkRange(
+          subject + " count",
+          Delegates.listKeys(delegates, delegate.getScope()).size(),
+          0,
+          Delegates.MAX_KEYS_PER_SCOPE);
     }
   }
 
@@ -237,7 +258,7 @@ public final class GenesisValidator {
     }
   }
 
-  private static void checkName(String kind, String name, boolean removed, Set<String> usedNames)
+  static void checkName(String kind, String name, boolean removed, Set<String> usedNames)
       throws InvalidMessageException {
     if (!NAME.matcher(name).matches()) {
       throw new InvalidMessageException(

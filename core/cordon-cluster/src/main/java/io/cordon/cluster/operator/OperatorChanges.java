@@ -12,6 +12,7 @@ import io.cordon.cluster.state.ServiceHistory;
 import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.cluster.upgrade.ReleasedSchemas;
 import io.cordon.protocol.ChangeLedgers;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
@@ -43,6 +44,8 @@ public final class OperatorChanges {
   private final Restoration restoration;
   private final LostBatches lostBatches;
   private final RemovalDelay removalDelay;
+  private final QuarantineRules quarantines;
+  private final DelegatedChanges delegatedChanges;
 
   public OperatorChanges(
       ClusterState state, Epochs epochs, ViewChanges viewChanges, LostBatches lostBatches) {
@@ -51,10 +54,16 @@ public final class OperatorChanges {
     this.removalDelay = new RemovalDelay(state);
     this.state = state;
     this.epochs = epochs;
+    quarantines = new QuarantineRules(state, viewChanges);
+    delegatedChanges = new DelegatedChanges(state, quarantines, this::writeClients);
   }
 
   /** Checks the sequence number and signatures, not the actions. */
   public void verifyChange(SignedOperatorChange signedChange) throws InvalidMessageException {
+    if (Delegates.isDelegated(signedChange.getChange())) {
+      delegatedChanges.verifyChange(signedChange);
+      return;
+    }
     checkSequence(signedChange.getChange(), state.getLogTimeMs(), /* clockAhead= */ false);
     verifySignatures(signedChange);
   }
@@ -146,7 +155,7 @@ public final class OperatorChanges {
   /** A domain that posts a forged change has its changes ignored for a while. */
   private void applySubmission(DomainBlock block, ByteString encoding) {
     DomainRecord.Builder record = state.domains.get(block.domain());
-    if (state.operators.hasPendingChange()
+    if ((state.operators.hasPendingChange() && state.operators.getDelegatesCount() == 0)
         || state.getActiveMs() < record.getNextOperatorCheckMs()) {
       return;
     }
@@ -154,7 +163,10 @@ public final class OperatorChanges {
       SignedOperatorChange change =
           ReleasedSchemas.parseMessage(
               SignedOperatorChange.parser(), encoding, state.operators.getProtocolVersion());
-      if (hasValidSequence(change.getChange(), block.timestampMs(), record.getClockAhead())) {
+      if (Delegates.isDelegated(change.getChange())) {
+        delegatedChanges.offerChange(change);
+      } else if (!state.operators.hasPendingChange()
+          && hasValidSequence(change.getChange(), block.timestampMs(), record.getClockAhead())) {
         verifySignatures(change);
         state.operators.setPendingChange(change);
       }
@@ -163,8 +175,15 @@ public final class OperatorChanges {
     }
   }
 
+  /** Applies the commit's changes, and ends the quarantines that are due. */
+  public void applyChanges(boolean sweepDue) {
+    delegatedChanges.applyAcceptedChanges();
+    applyPendingChange();
+    quarantines.updateQuarantines(sweepDue);
+  }
+
   /** A refused change is recorded too, so it cannot take effect later. */
-  public void applyPendingChange() {
+  private void applyPendingChange() {
     if (!state.operators.hasPendingChange() || state.changes.update.hasMembership()) {
       return;
     }
@@ -251,7 +270,29 @@ public final class OperatorChanges {
     plan.shards.replicaCounts.forEach(
         (shard, replicaCount) -> state.setTargetCount(state.groups.get(shard), replicaCount));
     state.operators.addAllSplitRequests(plan.shards.splitRequests);
-    ExecutionConfig config = plan.buildConfig(state.configs.getCurrent());
+    activateConfig(plan.buildConfig(state.configs.getCurrent()), change);
+    plan.delegates.applyToState(state);
+    quarantines.liftQuarantines(plan.delegates.liftedNames);
+    if (!plan.membership.build().equals(state.roster.getMembership())) {
+      Roster previous = state.roster;
+      epochs.startEpoch(plan.membership, Cause.CAUSE_OPERATOR);
+      if (state.isEnabled(ProtocolFeature.REMOVAL_BUDGET)) {
+        new RemovalBudget(previous, state.roster).recordLoss(state);
+      }
+    }
+  }
+
+  private void writeClients(ClientPlan clients) {
+    activateConfig(
+        state.configs.getCurrent().toBuilder()
+            .clearClientOverrides()
+            .addAllClientOverrides(clients.overrides.values())
+            .build(),
+        OperatorChange.getDefaultInstance());
+  }
+
+  /** {@code config} has the version of the one in force. */
+  private void activateConfig(ExecutionConfig config, OperatorChange change) {
     if (!config.equals(state.configs.getCurrent())) {
       ServiceHistory.activateConfig(
           state,
@@ -261,13 +302,6 @@ public final class OperatorChanges {
                   computeMinHorizonMs(config.getMinHorizonMs(), change, state.getLogTimeMs()))
               .build());
       discardUnusedConfigs();
-    }
-    if (!plan.membership.build().equals(state.roster.getMembership())) {
-      Roster previous = state.roster;
-      epochs.startEpoch(plan.membership, Cause.CAUSE_OPERATOR);
-      if (state.isEnabled(ProtocolFeature.REMOVAL_BUDGET)) {
-        new RemovalBudget(previous, state.roster).recordLoss(state);
-      }
     }
   }
 

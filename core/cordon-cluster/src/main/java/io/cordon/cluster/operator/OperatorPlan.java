@@ -39,6 +39,7 @@ final class OperatorPlan {
   final Membership.Builder membership;
   final ClientPlan clients;
   final ShardPlan shards;
+  final DelegatePlan delegates;
   final TreeMap<Integer, ByteString> restoredRoots = new TreeMap<>();
   final TreeMap<Integer, Long> firstAbandonedHeights = new TreeMap<>();
   final TreeMap<Integer, FrozenShard> frozenShards = new TreeMap<>();
@@ -60,6 +61,7 @@ final class OperatorPlan {
     service = context.globalState().getService();
     clients = new ClientPlan(context);
     shards = new ShardPlan(context);
+    delegates = new DelegatePlan(context);
     context
         .globalState()
         .getFrozenShardsList()
@@ -131,6 +133,8 @@ final class OperatorPlan {
       case FREEZE_OBJECT -> freezeShard(action.getFreezeObject());
       case UNFREEZE_OBJECT -> unfreezeShard(action.getUnfreezeObject());
       case PUT_CLIENT, ENROL_CLIENT, ROTATE_CLIENT_KEY -> clients.applyAction(action);
+      case QUARANTINE, LIFT_QUARANTINE, SET_RESPONDERS, SET_REGISTRARS ->
+          delegates.applyAction(action);
       case SPLIT_SHARD -> shards.splitShard(action.getSplitShard());
       case SET_SERVICE -> {
         GenesisValidator.validateService(action.getSetService());

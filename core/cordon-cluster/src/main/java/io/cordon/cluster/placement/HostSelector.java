@@ -152,8 +152,7 @@ public final class HostSelector {
   }
 
   boolean isAvailable(int host) {
-    HostRecord.Builder record = state.hosts.get(host);
-    return !record.hasPurgatory() && !record.getDown() && !record.getDraining();
+    return state.isAvailableHost(host);
   }
 
   /** Returns whether a copy of {@code group} needs the eviction of a spare or expired candidate. */

@@ -99,6 +99,7 @@ public final class Purgatory {
       // The minimum stay bounds the records that a host causes by offending again.
       state.roster.getActiveHosts(domain).stream()
           .filter(host -> !hostsWithComplaints.get(host) && !state.hosts.get(host).getDraining())
+          .filter(host -> !state.hosts.get(host).getQuarantined())
           .filter(host -> isReleasable(host, state.timeouts.maxLagMs))
           .min(
               Comparator.<Integer, Boolean>comparing(

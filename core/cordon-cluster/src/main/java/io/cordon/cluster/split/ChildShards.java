@@ -5,7 +5,6 @@ import io.cordon.cluster.placement.ViewChanges;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.FormerLearner;
 import io.cordon.cluster.proto.GroupRecord;
-import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.GroupState;
@@ -76,8 +75,7 @@ final class ChildShards {
   }
 
   private boolean canTakeCandidate(Member holder) {
-    HostRecord.Builder host = state.hosts.get(holder.getHost());
-    return !host.hasPurgatory() && !host.getDown() && !host.getDraining();
+    return state.isAvailableHost(holder.getHost());
   }
 
   /** Returns one holder of each domain. A leaving member's replacement can be in its domain. */

@@ -14,6 +14,7 @@ import io.cordon.cluster.proto.RecentBundle;
 import io.cordon.cluster.proto.StateRecord;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Copies;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
@@ -106,6 +107,7 @@ public final class ClusterState {
             .setOperators(
                 OperatorRecord.newBuilder()
                     .setPolicy(genesis.getOperators())
+                    .addAllDelegates(Delegates.listInitialDelegates(genesis))
                     .setProtocolVersion(cluster.getInitialProtocolVersion()))
             .addConfigs(cluster.getInitialConfig());
     long learnerDeadlineMs = new Timeouts(genesis.getParameters()).candidateLifetimeMs;
@@ -285,6 +287,22 @@ public final class ClusterState {
     return findGroup(ReplicaIds.getShard(replicaId));
   }
 
+  /** Returns whether {@code host} can get a new replica. */
+  public boolean isAvailableHost(int host) {
+    HostRecord.Builder record = hosts.get(host);
+    return !record.hasPurgatory()
+        && !record.getDown()
+        && !record.getDraining()
+        && !record.getQuarantined();
+  }
+
+  /** Returns whether all hosts of the active {@code domain} are quarantined. */
+  public boolean isQuarantinedDomain(int domain) {
+    return operators.getQuarantinesCount() > 0
+        && roster.getActiveHosts(domain).stream()
+            .allMatch(host -> hosts.get(host).getQuarantined());
+  }
+
   /** Returns whether {@code host} is an active host of {@code domain}. */
   public boolean isHostOfDomain(int host, int domain) {
     return roster.isActiveHost(host) && roster.getDomainOf(host) == domain;
@@ -378,6 +396,10 @@ public final class ClusterState {
             .addAllDowntimes(progress.getDowntimesList())
             .addAllFrozenShards(operators.getFrozenShardsList())
             .addAllSplitRequests(operators.getSplitRequestsList())
+            .addAllDelegates(operators.getDelegatesList())
+            .setRegistrarChangeCount(operators.getRegistrarChangeCount())
+            .addAllQuarantines(operators.getQuarantinesList())
+            .addAllQuarantineSlots(operators.getQuarantineSlotsList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
     for (int host = 0; host < hosts.size(); host++) {

@@ -2,6 +2,7 @@ package io.cordon.cluster.state;
 
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.Endorsements;
+import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.GlobalState;
@@ -162,7 +163,7 @@ public record MissingCopies(
   }
 
   private BitSet findUnavailableHosts() {
-    BitSet hosts = new BitSet();
+    BitSet hosts = Quarantines.findHosts(roster, globalState.getQuarantinesList());
     globalState.getDownHostsList().forEach(hosts::set);
     globalState.getDrainingHostsList().forEach(hosts::set);
     globalState.getPurgatoryList().forEach(entry -> hosts.set(entry.getHost()));

@@ -75,7 +75,12 @@ public final class Complaints {
   private int countHeardDomains() {
     int heardCount = 0;
     for (int domain : state.roster.getActiveDomains()) {
-      heardCount += state.domains.get(domain).getSilent() || isLagging(domain) ? 0 : 1;
+      heardCount +=
+          state.domains.get(domain).getSilent()
+                  || isLagging(domain)
+                  || state.isQuarantinedDomain(domain)
+              ? 0
+              : 1;
     }
     return heardCount;
   }

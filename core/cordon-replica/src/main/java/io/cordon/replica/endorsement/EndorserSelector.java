@@ -84,7 +84,7 @@ final class EndorserSelector {
         domains.hasNext() && hosts.size() < count; ) {
       int domain = domains.next();
       int host = WitnessSelection.selectWitness(context.clusterState, domain, role.getShard());
-      if (!askedHosts.contains(host)) {
+      if (!askedHosts.contains(host) && !context.clusterState.isQuarantined(host)) {
         boolean hasLearner =
             role.getHolders().stream().anyMatch(holder -> holder.getDomain() == domain);
         (hasLearner ? learnerDomainHosts : isSlow(host) ? slowHosts : hosts).add(host);

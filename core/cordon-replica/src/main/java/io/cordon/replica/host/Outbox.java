@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class Outbox {
 
   private final Environment environment;
   private final ReplicaOutputs outputs;
+  private final IntPredicate quarantinedHosts;
   private final Map<Destination, Frame> frames = new LinkedHashMap<>();
 
   /** The batches in the frame for each host. */
@@ -72,7 +74,8 @@ public final class Outbox {
   private Payload.@Nullable Builder payload;
   private boolean flushScheduled;
 
-  Outbox(Environment environment, ReplicaOutputs outputs) {
+  Outbox(Environment environment, ReplicaOutputs outputs, IntPredicate quarantinedHosts) {
+    this.quarantinedHosts = quarantinedHosts;
     this.environment = environment;
     this.outputs = outputs;
   }
@@ -177,7 +180,13 @@ public final class Outbox {
   }
 
   private void sendFrame(Destination destination, Frame frame) {
-    environment.getNetwork().send(destination.host(), destination.channel(), frame.encoding);
+    ByteString encoding =
+        quarantinedHosts.test(destination.host())
+            ? QuarantineFilter.filterFrame(destination.channel(), frame.encoding)
+            : frame.encoding;
+    if (!encoding.isEmpty()) {
+      environment.getNetwork().send(destination.host(), destination.channel(), encoding);
+    }
   }
 
   private static MessageBounds getBounds(Channel channel) {

@@ -111,7 +111,7 @@ public final class ReplicaContext {
     this.services = services;
     this.initialStates = initialStates;
     configs = new ConfigLoader(this);
-    outbox = new Outbox(environment, outputs);
+    outbox = new Outbox(environment, outputs, clusterState::isQuarantined);
     feed =
         new FeedMonitor(
             environment, clusterState, cluster.getParameters().getIdleRoundIntervalMs());

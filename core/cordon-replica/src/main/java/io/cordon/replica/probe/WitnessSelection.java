@@ -78,6 +78,10 @@ public final class WitnessSelection {
     List<Integer> upHosts =
         removeUnlessAll(
             roster.getActiveHosts(domain), clusterState.getGlobalState().getDownHostsList());
+    if (clusterState.getGlobalState().getQuarantinesCount() > 0) {
+      upHosts =
+          removeUnlessAll(upHosts, upHosts.stream().filter(clusterState::isQuarantined).toList());
+    }
     return removeUnlessAll(removeUnlessAll(upHosts, avoidedHosts), roster.getStandbys(domain));
   }
 

@@ -45,7 +45,7 @@ class OutboxTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {ReplicaOutputs.class},
                 (_, _, arguments) -> bundles.addAll(((Payload) arguments[0]).getBundlesList()));
-    outbox = new Outbox(cluster.getHost(0).startProcess().environment(), outputs);
+    outbox = new Outbox(cluster.getHost(0).startProcess().environment(), outputs, _ -> false);
     cluster.getNetwork().addFilter((_, receiver, _, frame) -> receiver == 1 && frames.add(frame));
   }
 

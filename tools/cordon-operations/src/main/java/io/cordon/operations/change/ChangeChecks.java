@@ -81,6 +81,16 @@ public record ChangeChecks(boolean force) {
     }
   }
 
+  /** Throws the error with which the log would refuse a registrar's {@code actions}. */
+  public static void checkRegistrarActions(
+      ClusterIdentity cluster, History history, List<OperatorAction> actions) throws IOException {
+    try {
+      createContext(cluster, history, Map.of()).validateRegistrarActions(actions);
+    } catch (InvalidMessageException e) {
+      throw createRejection(e);
+    }
+  }
+
   /** Parts that are each within the log's limit of clients can exceed it together. */
   static void checkCombinedParts(ChangeContext context, List<OperatorChange> parts)
       throws IOException {

@@ -84,6 +84,10 @@ public final class ChangeFiles {
   }
 
   private static List<ByteString> listNewKeys(OperatorAction action) {
+    if (action.hasSetResponders() || action.hasSetRegistrars()) {
+      return (action.hasSetResponders() ? action.getSetResponders() : action.getSetRegistrars())
+          .getPublicKeysList();
+    }
     if (action.hasAddHost()) {
       return List.of(action.getAddHost().getHost().getPublicKey());
     }

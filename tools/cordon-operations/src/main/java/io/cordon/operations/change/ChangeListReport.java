@@ -7,6 +7,7 @@ import io.cordon.gateway.Json;
 import io.cordon.operations.Report;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
@@ -26,7 +27,8 @@ public final class ChangeListReport {
     ArrayNode entries = report.putArray("changes");
     List<String> lines = new ArrayList<>();
     for (ManagementRecord record : history.records()) {
-      if (!record.hasOperatorChange()) {
+      if (!record.hasOperatorChange()
+          || Delegates.isDelegated(record.getOperatorChange().getChange().getChange())) {
         continue;
       }
       OperatorChange change = record.getOperatorChange().getChange().getChange();

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Waits until the hosts have synced a certified state with a change, for a stale backup. */
-record ChangePropagation(CordonClient client, Consumer<String> progress) {
+public record ChangePropagation(CordonClient client, Consumer<String> progress) {
   /** Bounds the delay that a hostile host, or one without a running standby, can cause. */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -18,7 +18,7 @@ record ChangePropagation(CordonClient client, Consumer<String> progress) {
   private static final long POLL_INTERVAL_MS = 200;
 
   /** The change has its outcome already, so a host that lags is only reported. */
-  void waitForHosts(VerifiedState state) throws IOException {
+  public void waitForHosts(VerifiedState state) throws IOException {
     long startNs = System.nanoTime();
     List<String> laggingNames = listLaggingHosts(state);
     while (!laggingNames.isEmpty() && System.nanoTime() - startNs < TIMEOUT_NS) {

@@ -2,6 +2,7 @@ package io.cordon.operations.change;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.crypto.Signer;
@@ -65,6 +66,9 @@ public final class ChangeSignatures {
    */
   public static Map<Integer, String> listSigners(
       ClusterIdentity cluster, OperatorPolicy policy, SignedOperatorChange change) {
+    if (Delegates.isDelegated(change.getChange())) {
+      return Map.of(0, formatKey(change.getChange().getDelegateKey()));
+    }
     ByteString digest = MessageDigests.hashOperatorChange(change.getChange());
     Map<Integer, String> signers = new TreeMap<>();
     for (OperatorSignature signature : change.getSignaturesList()) {
@@ -76,10 +80,13 @@ public final class ChangeSignatures {
               Purpose.OPERATOR_CHANGE,
               digest,
               signature.getSignature())) {
-        signers.put(
-            index, Base64.getEncoder().encodeToString(policy.getPublicKeys(index).toByteArray()));
+        signers.put(index, formatKey(policy.getPublicKeys(index)));
       }
     }
     return signers;
+  }
+
+  public static String formatKey(ByteString publicKey) {
+    return Base64.getEncoder().encodeToString(publicKey.toByteArray());
   }
 }

@@ -7,6 +7,7 @@ import io.cordon.operations.change.ChangeFiles;
 import io.cordon.operations.change.ChangeSignatures;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
@@ -16,6 +17,8 @@ import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChangeOutcome;
 import io.cordon.protocol.proto.OperatorPolicy;
 import io.cordon.protocol.proto.PurgatoryChange;
+import io.cordon.protocol.proto.Quarantine;
+import io.cordon.protocol.proto.QuarantineChange;
 import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.ShardSplit;
 import io.cordon.protocol.proto.View;
@@ -64,6 +67,7 @@ final class EventDecoder {
       case MEMBERSHIP_CHANGE ->
           decodeMembership(new Roster(record.getMembershipChange().getMembership()));
       case OPERATOR_CHANGE -> decodeOperatorChange(record.getOperatorChange());
+      case QUARANTINE_CHANGE -> decodeQuarantine(record.getQuarantineChange());
       case DRAIN_CHANGE ->
           addHostEvent(
               record.getDrainChange().getDraining() ? "drain_started" : "drain_ended",
@@ -114,6 +118,25 @@ final class EventDecoder {
     }
   }
 
+  private void decodeQuarantine(QuarantineChange change) {
+    Quarantine quarantine = change.getQuarantine();
+    ObjectNode event =
+        addEvent(change.getStarted() ? "quarantine_started" : "quarantine_ended")
+            .put("domain", roster.getDomain(quarantine.getDomain()).getName());
+    if (quarantine.hasHost()) {
+      event.put("host", roster.getHost(quarantine.getHost()).getName());
+    }
+    if (change.getStarted()) {
+      event
+          .put("until", Instant.ofEpochMilli(quarantine.getEndTimeMs()).toString())
+          .put("reason", quarantine.getReason())
+          .putArray("signers")
+          .add(ChangeSignatures.formatKey(quarantine.getResponderKey()));
+    } else {
+      event.put("cause", formatCause(change.getCause()));
+    }
+  }
+
   private void decodeMembership(Roster next) {
     Roster previous = roster;
     roster = next;
@@ -145,7 +168,10 @@ final class EventDecoder {
   private void decodeOperatorChange(OperatorChangeOutcome outcome) {
     boolean isApplied = outcome.getError().isEmpty();
     ObjectNode event =
-        addEvent("operator_change")
+        addEvent(
+                Delegates.isDelegated(outcome.getChange().getChange())
+                    ? "delegated_change"
+                    : "operator_change")
             .put("sequence", ChangeLedgers.getRecordedSequence(outcome))
             .put("applied", isApplied);
     if (!isApplied) {

@@ -14,6 +14,7 @@ import io.cordon.protocol.Copies;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PendingSplits;
+import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
@@ -29,6 +30,7 @@ import io.cordon.protocol.proto.ShardLearners;
 import io.cordon.protocol.proto.SplitRequest;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +52,7 @@ final class StatusReport {
   private final @Nullable VerifiedState state;
   private final Roster roster;
   private final GlobalState globalState;
+  private final BitSet quarantinedHosts;
   private final Map<Integer, HostStatus> statuses;
   private final Map<Integer, Integer> replicaCountsByHost = new HashMap<>();
   private final Map<Integer, Integer> learnerCountsByHost = new HashMap<>();
@@ -62,6 +65,7 @@ final class StatusReport {
     this.statuses = statuses;
     roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
     globalState = state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
+    quarantinedHosts = Quarantines.findHosts(roster, globalState.getQuarantinesList());
     for (View view : state == null ? List.<View>of() : state.listViews()) {
       // A host's capacity counts objects.
       int objectCount = Views.getObjects(view).getObjectCount();
@@ -128,6 +132,7 @@ final class StatusReport {
     report.set("groups", groups);
     addPurgatory(report.putArray("purgatory"));
     addExclusions(report.putArray("exclusions"));
+    new SecurityStatus(roster, globalState).addFields(report);
     return report;
   }
 
@@ -246,6 +251,7 @@ final class StatusReport {
         continue;
       }
       String activeState = hosts.stream().allMatch(this::isInPurgatory) ? "purgatory" : "active";
+      activeState = hosts.stream().allMatch(quarantinedHosts::get) ? "quarantined" : activeState;
       ObjectNode entry =
           domains
               .addObject()
@@ -294,6 +300,9 @@ final class StatusReport {
   private String getHostState(int host) {
     if (!roster.isActiveHost(host)) {
       return "excluded";
+    }
+    if (quarantinedHosts.get(host)) {
+      return "quarantined";
     }
     if (isInPurgatory(host)) {
       return "purgatory";

@@ -57,6 +57,7 @@ final class StatusText {
       lines.addAll(formatLearners(report.path("groups").path(0).path("learners")));
     } else if (report.path("certified").asBoolean()) {
       lines.addAll(formatSanctions(report));
+      lines.addAll(SecurityStatus.formatLines(report));
     }
     return lines;
   }
