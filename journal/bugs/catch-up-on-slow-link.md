@@ -32,3 +32,20 @@ The link must carry the new blocks, and pages at more than the log's rate. By ca
 **Cost.** Silent servers that are asked in a row cost 0.3, 0.6, 1.2, 2.4 and then 4.8 s each. The choice among equal domains is random, so at most a third of the choices continue such a row. A host that could receive but not send can wait 4.8 s after the fault.
 
 **The other transfers,** by reading. `StateDownload` and `PathFetch` adapt already. `HistoryFetcher`, `BlockSearch`, `ConfigLoader`, `HistoryRepair`, `EvidenceRepair` and `BlockFetcher` use a late reply. They repeat their requests at fixed intervals, so a slow link carries duplicates; that was not measured.
+
+## The limits ended when the link was saturated
+
+**Found by** a model, with seed 102,829 at 8eeaaa39: 40 domains, and the validator of one receives 750,000 bytes/s. It fell three rounds
+behind, and was 330 behind after 200 s.
+
+**Cause.** A host counted as lagging only while f + 1 domains had claimed that within 500 ms. The queued replies delayed those claims, so
+`LinkTimeout` fell to 300 ms and `BlockFetcher` asked in parallel again. The host then requested three pages and 50 rounds a second,
+several times its link's rate, which kept the claims late.
+
+**Fix.** Those limits use each peer's last claim, of any age (`Peers.isBehindLastClaims`). A claim of progress stays true. The choice of a
+server, proposals and cold starts still need recent claims.
+
+**A wrong guess.** Six plain outages of a host on that link took the same time with and without the fix, because its claims stayed recent.
+One of them, with 400 bytes of payload, was 59 rounds behind after 40 s either way. By calculation its pages and blocks need more than the link's rate.
+
+**Test.** In `SlowLinkCatchUpTest.aLaggingHostLimitsItsRequestsWhileMostClaimsAreDelayed`, the host sent 307 requests in 5 s, and now sends at most 10.

@@ -107,7 +107,7 @@ public final class BlockFetcher {
       scheduled = true;
       long deadlineMs = environment.getMonotonicTimeMs() + LAGGING_REQUEST_DELAY_MS;
       environment.schedule(
-          peers.isBehindByRounds(LAG_ROUNDS) ? getLaggingDelayMs() : FIRST_REQUEST_DELAY_MS,
+          peers.isBehindLastClaims(LAG_ROUNDS) ? getLaggingDelayMs() : FIRST_REQUEST_DELAY_MS,
           () -> sendRequestsAfterQueuedBlocks(deadlineMs));
     }
   }
@@ -128,7 +128,7 @@ public final class BlockFetcher {
         && key.round() > current.dag.getGarbageRound()
         && isRequestable(current, key)
         && current.dag.findVertex(key) == null
-        && !peers.isBehindByRounds(LAG_ROUNDS)
+        && !peers.isBehindLastClaims(LAG_ROUNDS)
         && tryAcquireRequest(host)) {
       FetchRequest.Builder request = createRequest(List.of(key.toReference()));
       for (int domain = 0; domain < request.getLatestRoundsCount(); domain++) {
@@ -163,7 +163,7 @@ public final class BlockFetcher {
       environment.schedule(FIRST_REQUEST_DELAY_MS, () -> sendRequestsAfterQueuedBlocks(deadlineMs));
     } else {
       // Queued messages carry old progress, so a backlog can hide any lag.
-      sendRequests(backlogged || peers.isBehindByRounds(LAG_ROUNDS));
+      sendRequests(backlogged || peers.isBehindLastClaims(LAG_ROUNDS));
     }
   }
 

@@ -116,7 +116,8 @@ public final class CatchUp {
     ranking.discardExpired(nowMs);
     List<Peers.Peer> candidates = listCandidates();
     Peers.Peer server = selectServer(candidates);
-    linkTimeout.recordTick(includesCorrectDomain(candidates), nowMs);
+    linkTimeout.recordTick(
+        includesCorrectDomain(candidates) || peers.isBehindLastClaims(TOLERATED_LAG_ROUNDS), nowMs);
     if (!linkTimeout.isLagging()) {
       lateServers.clear();
     }
@@ -314,7 +315,7 @@ public final class CatchUp {
             .setFirstRound(firstRound)
             .setGarbageRound(log.getCurrent().dag.getGarbageRound());
     // A server's budget can be smaller than the undecided rounds that this host already has.
-    if (peers.isBehindByRounds(TOLERATED_LAG_ROUNDS)) {
+    if (peers.isBehindLastClaims(TOLERATED_LAG_ROUNDS)) {
       request.addAllLatestRounds(log.getCurrent().dag.listLatestRounds());
     }
     sendRequest(current, ConsensusMessage.newBuilder().setRangeRequest(request));

@@ -322,6 +322,21 @@ public final class Peers {
     return domains.getSize() > log.getChain().getRoster().getMaxFaulty();
   }
 
+  /**
+   * As {@link #isBehindByRounds}, with claims of any age. A saturated inbound link delays all
+   * claims, and the limits on this host's requests must not end when they are needed most.
+   */
+  boolean isBehindLastClaims(int rounds) {
+    IndexSet domains = new IndexSet();
+    Progress own = log.getProgress();
+    for (Peer peer : peersByHost.values()) {
+      if (isAhead(peer.progress, own, rounds)) {
+        domains.add(peer.domain);
+      }
+    }
+    return domains.getSize() > log.getChain().getRoster().getMaxFaulty();
+  }
+
   /** Returns whether another standby of this domain is more than {@code rounds} ahead. */
   public boolean isBehindOwnStandby(int rounds) {
     Progress own = log.getProgress();

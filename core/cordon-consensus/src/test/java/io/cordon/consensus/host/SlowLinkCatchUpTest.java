@@ -28,6 +28,36 @@ final class SlowLinkCatchUpTest {
     assertThat(countLagRounds(cluster)).as("rounds behind").isLessThan(10);
   }
 
+  /** As on a saturated link, no reply arrives, and the messages of only f domains do. */
+  @Test
+  void aLaggingHostLimitsItsRequestsWhileMostClaimsAreDelayed() {
+    LogCluster cluster = startCluster();
+    cluster.crashDomain(SLOW_HOST);
+    cluster.runForMs(1_000);
+    boolean[] saturated = {false};
+    int[] requestCount = {0};
+    cluster.network.addFilter(
+        (sender, receiver, _, message) -> {
+          if (sender == SLOW_HOST) {
+            ConsensusMessage parsed = Messages.parseTrusted(ConsensusMessage.parser(), message);
+            boolean isRequest = parsed.hasRangeRequest() || parsed.hasFetchRequest();
+            requestCount[0] += isRequest ? 1 : 0;
+            return !isRequest;
+          }
+          return receiver != SLOW_HOST || !saturated[0] || sender <= 6;
+        });
+    cluster.startHost(SLOW_HOST);
+    cluster.runForMs(1_000);
+    saturated[0] = true;
+    cluster.runForMs(6_000);
+    requestCount[0] = 0;
+
+    cluster.runForMs(5_000);
+
+    // A page every 4.8 s, and one fetch and one compact block every 1.6 s.
+    assertThat(requestCount[0]).isBetween(1, 2 + 2 * 4);
+  }
+
   /** The 6 silent domains would cost 1.8 s with a fixed timeout, and 18.9 s if asked in a row. */
   @Test
   void silentServersCostLittleOnAFastLink() {
