@@ -443,7 +443,9 @@ final class ReplicaSet {
     }
   }
 
+  /** The copy's votes leave first, because the reopened copy has not caught up. */
   private void reopenCopy(Replica copy) {
+    context.outbox.flushItems();
     int shard = copy.role.getShard();
     boolean resigned = copy.role.getState() == RoleState.RESIGNED;
     removeCopy(copy);

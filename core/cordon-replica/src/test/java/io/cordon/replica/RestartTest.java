@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Table;
 import io.cordon.replica.host.InitialStateSource;
+import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.proto.SnapshotManifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +126,37 @@ class RestartTest {
           .isEqualTo(harness.group.getHead().getHeight());
       harness.cluster.runForMs(1);
     }
+  }
+
+  /** One tick casts the vote, and finds that the replay has dropped a listed state. */
+  @Test
+  void aVoteIsSubmittedBeforeItsCopyIsReopened() {
+    harness.group.listedCheckpointCount = 30;
+    runBursts();
+    List<String> phasesAtVotes = new ArrayList<>();
+    harness.log.filter =
+        (host, payload) -> {
+          if (host == 1 && payload.getVotesCount() > 0) {
+            phasesAtVotes.add(harness.getStatus(1).getPhase());
+          }
+          return payload.getVotesCount() == 0;
+        };
+    harness.log.hostsWithoutFeed.add(1);
+    harness.unconfirmedHosts.add(1);
+    harness.getHost(1).restart();
+    harness.cluster.runForMs(10 * ReplicaContext.TICK_MS + 1);
+    harness.log.hostsWithoutFeed.clear();
+    harness.cluster.runForMs(harness.log.roundIntervalMs);
+    harness.sendIncrement(0);
+    harness.cluster.runForMs(ReplicaContext.TICK_MS - harness.log.roundIntervalMs - 2);
+    harness.unconfirmedHosts.clear();
+    long stateCount = harness.getMetric(1, "replica_state_versions");
+
+    harness.cluster.runForMs(3);
+
+    assertThat(phasesAtVotes).containsExactly("serving");
+    harness.cluster.runForMs(1_000);
+    assertThat(harness.getMetric(1, "replica_state_versions")).isGreaterThan(stateCount);
   }
 
   /** Each burst has a checkpoint, and all of them are too small for a snapshot. */

@@ -237,7 +237,8 @@ public final class Outbox {
     }
   }
 
-  private void flushItems() {
+  /** Sends the items now, before the end of the iteration. */
+  public void flushItems() {
     declareBundles();
     bundleListeners.clear();
     flushScheduled = false;
