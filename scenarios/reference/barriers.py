@@ -55,6 +55,8 @@ class BarrierServer(ThreadingHTTPServer):
         self.last_join_seconds = float("inf")
         self.lost_hosts: set[str] = set()
         self.error = ""
+        # The histories' common clock is the Unix time at the start, and never steps.
+        self.monotonic_offset_ns = time.time_ns() - time.monotonic_ns()
 
     def wait_for_arrivals(
         self,
@@ -142,7 +144,7 @@ class BarrierHandler(BaseHTTPRequestHandler):
         if resource in self.server.arrivals:
             return self.server.record_arrival(resource, name)
         if resource == "clock":
-            return HTTPStatus.OK, str(time.time_ns())
+            return HTTPStatus.OK, str(time.monotonic_ns() + self.server.monotonic_offset_ns)
         if resource == "error":
             self.server.abort_trial(f"{name}: {self.rfile.read(byte_count).decode()}")
         else:
@@ -182,11 +184,11 @@ class BarrierClient:
         return self.post_timed_resource(resource, body)[0]
 
     def post_timed_resource(self, resource: str, body: bytes = b"") -> tuple[str, int]:
-        """Also returns the Unix time in nanoseconds after the TCP handshake."""
+        """Also returns `time.monotonic_ns()` after the TCP handshake."""
         connection = http.client.HTTPConnection(*self.address, timeout=SOCKET_TIMEOUT_SECONDS)
         with contextlib.closing(connection):
             connection.connect()
-            sent_ns = time.time_ns()
+            sent_ns = time.monotonic_ns()
             connection.request("POST", self.path + resource, body)
             response = connection.getresponse()
             text = response.read().decode()

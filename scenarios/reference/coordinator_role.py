@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from dataclasses import asdict
 
 from barriers import Barrier, BarrierServer, TrialError, serve_barriers
+from clock_offset import read_clock_error_ms
 from load_role import get_load_name
 from trial_files import Fault, build_command, read_faults, read_http_addresses
 from trial_summary import format_summary
@@ -140,7 +141,13 @@ def check_trial(arguments: Namespace) -> int:
     output_directory = arguments.output
     exit_code = write_report(arguments)
     if (output_directory / "report.json").exists():
-        summary = format_summary(output_directory)
+        trial = json.loads((output_directory / "trial.json").read_bytes())
+        error_ms = read_clock_error_ms([output_directory / name for name in trial["loads"]])
+        summary = f"Clock error between histories: at most {error_ms:.2f} ms\n"
+        if error_ms > trial["clock_error_ms"]:
+            summary += f"Undecided: real-time order, which allows {trial['clock_error_ms']} ms\n"
+            exit_code = 1
+        summary += format_summary(output_directory)
         (output_directory / "summary.txt").write_text(summary)
         print(summary, end="")
     return exit_code

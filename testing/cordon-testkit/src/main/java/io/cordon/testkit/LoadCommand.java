@@ -158,7 +158,11 @@ final class LoadCommand implements Callable<Integer> {
 
   /** A time that has passed counts as send lag, and toward the first requests' latency. */
   private Instant readStartTime() throws IOException {
-    output.command.commandLine().getOut().println("ready");
+    output
+        .command
+        .commandLine()
+        .getOut()
+        .println("ready monotonic_offset_ns=" + HistoryClock.getMonotonicOffsetNs());
     String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
     return parseStartTime(line == null ? "" : line.strip());
   }

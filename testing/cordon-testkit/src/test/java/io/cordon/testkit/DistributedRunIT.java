@@ -68,6 +68,7 @@ class DistributedRunIT {
     assertThat(report.at("/adversaries/0/counters")).isNotEmpty();
     assertThat(directory.resolve("result/summary.txt"))
         .content()
+        .containsPattern("Clock error between histories: at most \\d\\.\\d\\d ms")
         .containsPattern("validator: .*cordon-loop");
     assertThat(directory.resolve("result/hosts/d03-h00/manager.log"))
         .content()

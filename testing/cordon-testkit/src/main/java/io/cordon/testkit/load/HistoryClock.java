@@ -19,6 +19,11 @@ public final class HistoryClock {
     return OFFSET_NS + System.nanoTime();
   }
 
+  /** Returns this clock minus {@link System#nanoTime}, which is Linux's {@code CLOCK_MONOTONIC}. */
+  public static long getMonotonicOffsetNs() {
+    return OFFSET_NS;
+  }
+
   public static long toNanos(Instant instant) {
     return Duration.between(Instant.EPOCH, instant).toNanos();
   }
