@@ -141,6 +141,10 @@ read back. Each child had a quorum 1.0 s after its split. The p99 of five second
 | 8eeaaa39, from seed 102,001 | 3,497 of 3,500 | Two were [a mistake of a checker](simulating-splits.md#mistakes-of-the-tests). In 102,829 a validator on a slow link did not catch up. |
 | 6282661c, from seed 106,001 | 3,998 of 4,000 | In 107,640 all clocks started three years early, and the confirmed jump passed a prescription's retention. The sequential replay agrees, so the read-back's expectation is wrong; it is unchanged. In 109,727 a restarted member voted for a durable batch before it had caught up, for an unknown reason. |
 
+The causes were found later. [102,829](bugs/catch-up-on-slow-link.md#the-limits-ended-when-the-link-was-saturated) and
+[109,727](bugs/vote-before-reopening.md) are fixed in the product. For 107,640 the read-back now computes each prescription's deletion time from
+its receipt. It requires `FOUND` before that time, as before, and `NOT_FOUND` from then on. `StartupClockStepTest` has both cases.
+
 ## Figures of 0.4.0
 
 These are the last trials without shards, with 10 million prescriptions and attacks of 27 s. Shares are of the whole trial.

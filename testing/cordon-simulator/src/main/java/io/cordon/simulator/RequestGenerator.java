@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /** Draws prescription requests. A few recent prescriptions and claims get most of them. */
 final class RequestGenerator {
-  private static final long VALID_FOR_MS = 86_400_000;
+  static final long VALID_FOR_MS = 86_400_000;
   private static final int CLAIM_COUNT = 6;
 
   private final RandomGenerator random;

@@ -108,6 +108,7 @@ public final class Simulation {
                 PreloadedState.findState(scenario.cluster().getGenesis(), shard)
                     .orElse(ObjectState.EMPTY),
             faults::hasLostState,
+            faults::hasSentChange,
             this::observeRecord);
     workload = new Workload(cluster, monitor.getOutcomeChecker(), trace);
     coalition = new Coalition(scenario.cluster().getIdentity());

@@ -15,10 +15,11 @@ import io.cordon.protocol.proto.SignedRequest;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.checks.OutcomeChecker;
 import io.cordon.simulator.faults.RandomChoices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ final class Workload {
   private static final long DEADLINE_MS = 10_000;
   private static final long RETRY_DELAY_MS = 200;
   static final long MAX_RESUBMISSION_DELAY_MS = 2 * DEADLINE_MS;
+
+  /** The documented default of {@code record_retention_ms}, which a run with clock faults keeps. */
+  private static final long RETENTION_MS = Duration.ofDays(365).toMillis();
 
   /** A load with a shorter mean gap is steady, because idle periods would dominate its rate. */
   private static final long MIN_INTERMITTENT_GAP_US = 30_000;
@@ -49,7 +53,10 @@ final class Workload {
   private final OutcomeChecker checker;
   private final Trace trace;
   private final List<SimulatedClient> clients;
-  private final Set<String> registeredIds = new TreeSet<>();
+
+  /** By prescription id, the log time at which its retention ends. */
+  private final Map<String, Long> deletionTimesMs = new TreeMap<>();
+
   private boolean running;
   private long nextRequestId;
   private int certifiedCount;
@@ -92,21 +99,32 @@ final class Workload {
 
   /**
    * Reads every prescription whose registration was certified. Each answer is compared with the
-   * replay, which has all other certified writes to that prescription.
+   * replay, which has all other certified writes to that prescription. A confirmed jump of log time
+   * can end a prescription's retention. It must be found before that time, and not found from then
+   * on.
    */
   void readBackWrites() {
-    for (String id : registeredIds) {
-      startRead(
-          new PrescriptionRequest.Get(id),
-          status ->
-              Invariant.WRITES_READ_BACK.checkCondition(
-                  status == Status.FOUND, "registered prescription %s is %s", id, status));
-    }
+    deletionTimesMs.forEach(
+        (id, deletionTimeMs) ->
+            startRead(
+                new PrescriptionRequest.Get(id),
+                outcome -> {
+                  Status expected =
+                      outcome.getResult().getLogTimeMs() < deletionTimeMs
+                          ? Status.FOUND
+                          : Status.NOT_FOUND;
+                  Invariant.WRITES_READ_BACK.checkCondition(
+                      decodeStatus(outcome) == expected,
+                      "registered prescription %s is %s, expected %s",
+                      id,
+                      decodeStatus(outcome),
+                      expected);
+                }));
   }
 
   /** Omits the writes so far from {@link #readBackWrites}, because operators discard them. */
   void forgetWrites() {
-    registeredIds.clear();
+    deletionTimesMs.clear();
   }
 
   List<Completion> getCompletions() {
@@ -157,7 +175,11 @@ final class Workload {
           if (outcome instanceof Outcome.Certified certified) {
             certifiedCount++;
             if (decodeStatus(certified) == Status.REGISTERED) {
-              registeredIds.add(operation.prescriptionId());
+              deletionTimesMs.put(
+                  operation.prescriptionId(),
+                  certified.getResult().getLogTimeMs()
+                      + RequestGenerator.VALID_FOR_MS
+                      + RETENTION_MS);
             }
           } else {
             failedCount++;
@@ -173,14 +195,14 @@ final class Workload {
     }
   }
 
-  private void startRead(PrescriptionRequest operation, Consumer<Status> callback) {
+  void startRead(PrescriptionRequest operation, Consumer<Outcome.Certified> callback) {
     pendingReadCount++;
     submitRequest(
         signRequest(operation),
         outcome -> {
           if (outcome instanceof Outcome.Certified certified) {
             pendingReadCount--;
-            callback.accept(decodeStatus(certified));
+            callback.accept(certified);
           } else {
             scheduler.scheduleMs(
                 RETRY_DELAY_MS,

@@ -123,6 +123,25 @@ class PlantedBugTest {
     }
   }
 
+  /** Restores a shard that has lost all copies. */
+  public static final class RestoreSeedRunner implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      SplitCluster cluster =
+          new SplitCluster(SplitCluster.createBuilder(4, 4, 0).setPlacementSeed(seed));
+      return cluster.runAndGetResult(cluster::eraseAndRestoreShards).getFailureKind();
+    }
+  }
+
+  @Test
+  void detectsARestoreThatNoOperatorRequested() throws ReflectiveOperationException {
+    assertDetected(
+        new RestoreSeedRunner(),
+        patchResult(
+            "simulator.faults.FaultInjector", "hasSentChange", code -> code.pop().iconst_0()),
+        Invariant.ORDER_QUORUM);
+  }
+
   @Test
   void detectsAParentThatOrdersRequestsDuringItsSplit() throws ReflectiveOperationException {
     assertDetected(

@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
 import io.cordon.fixtures.TestCluster;
@@ -10,6 +11,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.OperatorAction;
+import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.TransferMessage;
@@ -116,6 +118,28 @@ final class SplitCluster {
           simulation.waitForChangeHistory(/* allowsLoss= */ false);
           simulation.monitor.checkFinalState();
         });
+  }
+
+  /** Erases the parent's holders, and gives every shard the empty state. */
+  void eraseAndRestoreShards() {
+    List<SimulatedHost> holders = listHolders(PARENT);
+    holders.forEach(SimulatedHost::eraseDisk);
+    holders.forEach(SimulatedHost::restart);
+    simulation.runForMs(12_000);
+    simulation.workload.forgetWrites();
+    applyActions(
+        IntStream.range(0, getState().getShardCount())
+            .mapToObj(
+                shard ->
+                    OperatorAction.newBuilder()
+                        .setRestoreObject(
+                            RestoreObject.newBuilder()
+                                .setObject(
+                                    getState().getShardMap().getObjects(shard).getFirstObject())
+                                .setExpectedHeight(getState().getHead(shard).getHeight())
+                                .setStateRoot(ObjectState.EMPTY.getRoot())))
+            .toArray(OperatorAction.Builder[]::new));
+    simulation.runForMs(5_000);
   }
 
   /** Splits, and lets no host load the child's state for 20 s. Then all holders restart. */

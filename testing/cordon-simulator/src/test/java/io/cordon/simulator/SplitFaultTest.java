@@ -2,13 +2,10 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.execution.ObjectState;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.protocol.proto.OperatorAction;
-import io.cordon.protocol.proto.RestoreObject;
 import io.cordon.simulator.SplitCluster.Stage;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,34 +86,11 @@ class SplitFaultTest {
   @EnumSource
   void operatorsRestoreShardsThatHaveLostAllCopies(Stage stage) {
     SplitCluster cluster = new SplitCluster(SplitCluster.createBuilder(4, 4, 0));
-    Simulation simulation = cluster.simulation;
 
     cluster.runSteps(
         () -> {
           cluster.splitUntil(stage);
-          List<SimulatedHost> holders = cluster.listHolders(SplitCluster.PARENT);
-          holders.forEach(SimulatedHost::eraseDisk);
-          holders.forEach(SimulatedHost::restart);
-          simulation.runForMs(12_000);
-          simulation.workload.forgetWrites();
-          cluster.applyActions(
-              IntStream.range(0, cluster.getState().getShardCount())
-                  .mapToObj(
-                      shard ->
-                          OperatorAction.newBuilder()
-                              .setRestoreObject(
-                                  RestoreObject.newBuilder()
-                                      .setObject(
-                                          cluster
-                                              .getState()
-                                              .getShardMap()
-                                              .getObjects(shard)
-                                              .getFirstObject())
-                                      .setExpectedHeight(
-                                          cluster.getState().getHead(shard).getHeight())
-                                      .setStateRoot(ObjectState.EMPTY.getRoot())))
-                  .toArray(OperatorAction.Builder[]::new));
-          simulation.runForMs(5_000);
+          cluster.eraseAndRestoreShards();
         });
     assertThat(cluster.getState().getShardCount()).isEqualTo(2);
   }

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.Node;
+import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.prescriptions.PrescriptionResult;
+import io.cordon.prescriptions.Status;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.HostStatus;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.StateQuery;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All wall clocks step forward between a new cluster's first proposals and its first commit. */
@@ -53,6 +59,42 @@ class StartupClockStepTest {
             });
 
     assertThat(result.failure()).isNull();
+  }
+
+  /** A prescription is valid for one day, and is kept for 365 more. */
+  @ParameterizedTest
+  @CsvSource({"365, FOUND", "367, NOT_FOUND"})
+  void aConfirmedJumpDeletesOnlyThePrescriptionsBeyondTheirRetention(
+      long stepDays, Status expected) {
+    List<Status> statuses = new ArrayList<>();
+    RunResult result =
+        simulation.runScenario(
+            () -> {
+              List<SimulatedHost> hosts = simulation.cluster.getHosts();
+              hosts.forEach(host -> host.setClockSkewMs(-Duration.ofDays(stepDays).toMillis()));
+              simulation.cluster.startAll(simulation::createHandler);
+              simulation.waitUntilServing("the start", /* outage= */ false);
+              simulation.workload.startLoad(35);
+              simulation.runForMs(2_000);
+              simulation.workload.stopLoad();
+              simulation.runForMs(1_000);
+              hosts.forEach(host -> host.setClockSkewMs(0));
+              hosts.forEach(SimulatedHost::restart);
+              simulation.endFaults();
+              simulation.runForMs(5_000);
+              simulation.waitUntilServing("the step", /* outage= */ false);
+
+              simulation.workload.readBackWrites();
+              simulation.waitForReads("reading back");
+              simulation.workload.startRead(
+                  new PrescriptionRequest.Get("RX-0"),
+                  outcome ->
+                      statuses.add(PrescriptionResult.decode(outcome.getPayload()).getStatus()));
+              simulation.waitForReads("reading back");
+            });
+
+    assertThat(result.failure()).isNull();
+    assertThat(statuses).containsExactly(expected);
   }
 
   private List<HostStatus> listStatuses() {

@@ -21,6 +21,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostContext;
@@ -35,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Connects the checkers to a simulated cluster. Each check runs inside the step that could break
@@ -66,6 +68,7 @@ public final class InvariantMonitor {
       ServiceResolver services,
       IntFunction<ObjectState> initialStates,
       IntPredicate domainLostState,
+      Predicate<OperatorChange> isSentByOperators,
       Consumer<ManagementRecord> recordListener) {
     this.cluster = cluster;
     this.services = services;
@@ -74,7 +77,14 @@ public final class InvariantMonitor {
     log = new ReferenceLog(identity);
     ShardLineage lineage = new ShardLineage(identity);
     splits = new SplitChecker(identity, log.getView(), lineage);
-    histories = new ShardHistories(identity, service, initialStates, log, lineage);
+    histories =
+        new ShardHistories(
+            identity,
+            service,
+            initialStates,
+            log,
+            lineage,
+            new RestoreActions(isSentByOperators, lineage));
     management = new ManagementChecker(log, this::isCorrectDomain);
     signatures = new SignatureChecker(histories, this::isCorrectDomain, domainLostState);
     copies = new CopyChecker(cluster, histories);

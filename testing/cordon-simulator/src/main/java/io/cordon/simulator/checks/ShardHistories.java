@@ -73,6 +73,7 @@ final class ShardHistories implements ReferenceLog.Listener {
   private final Map<ByteString, BitSet> votingDomainsByDigest = new HashMap<>();
   private final LocalClusterState state;
   private final ShardLineage lineage;
+  private final RestoreActions restores;
 
   /** The roster before the commit that is being checked. */
   private Roster roster;
@@ -82,7 +83,9 @@ final class ShardHistories implements ReferenceLog.Listener {
       Service service,
       IntFunction<ObjectState> initialStates,
       ReferenceLog log,
-      ShardLineage lineage) {
+      ShardLineage lineage,
+      RestoreActions restores) {
+    this.restores = restores;
     this.lineage = lineage;
     state = log.getView();
     recordClients();
@@ -107,6 +110,7 @@ final class ShardHistories implements ReferenceLog.Listener {
     recordClients();
     addViews(effects.records());
     blocks.forEach(this::addVotes);
+    restores.startCommit(effects.records());
     List<ShardSplit> splits =
         effects.records().stream()
             .filter(ManagementRecord::hasShardSplit)
@@ -126,6 +130,7 @@ final class ShardHistories implements ReferenceLog.Listener {
         emptyStartHeights.merge(update.getHead().getShard(), settled.getHeight(), Math::max);
       }
     }
+    restores.checkAllOrdered();
     splits.forEach(this::addChild);
     roster = state.getRoster();
   }
@@ -393,6 +398,12 @@ final class ShardHistories implements ReferenceLog.Listener {
         requiredCount);
   }
 
+  private boolean isEmptyAbove(int shard, long height) {
+    return positions.get(shard).stream()
+        .skip(height)
+        .allMatch(position -> emptyBatchDigests.contains(position.entry.getBatchDigest()));
+  }
+
   private void appendEntry(OrderEntry entry, long activeTimeMs) {
     int shard = entry.getShard();
     Invariant.ONE_SHARD_PER_OBJECT.checkCondition(
@@ -407,9 +418,7 @@ final class ShardHistories implements ReferenceLog.Listener {
         shard,
         history.size());
 
-    if (state.getGroup(shard).getCheckpointsList().stream()
-        .anyMatch(item -> item.getRestored() && item.getHeight() == entry.getHeight())) {
-      // Tests restore only the empty state.
+    if (restores.tryMatchEntry(entry, height -> isEmptyAbove(shard, height))) {
       restoringEntries.add(entry);
       emptyStartHeights.put(shard, entry.getHeight());
     } else {

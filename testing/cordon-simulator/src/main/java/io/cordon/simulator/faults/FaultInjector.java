@@ -120,6 +120,10 @@ public final class FaultInjector {
     trace.accept(operatorChanges.signAndSendChange(clusterState.get(), change).description());
   }
 
+  public boolean hasSentChange(OperatorChange change) {
+    return operatorChanges.sentChanges.contains(change);
+  }
+
   /** Ends every active fault and starts no other. */
   public void endFaults() {
     injecting = false;

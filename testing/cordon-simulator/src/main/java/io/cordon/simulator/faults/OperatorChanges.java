@@ -13,7 +13,9 @@ import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.proto.SplitShard;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +26,7 @@ final class OperatorChanges {
   private final TestCluster keys;
   private final RandomGenerator random;
   private final FaultBudget budget;
+  final Set<OperatorChange> sentChanges = new HashSet<>();
 
   OperatorChanges(SimulatedCluster cluster, RandomGenerator random, FaultBudget budget) {
     this.cluster = cluster;
@@ -69,6 +72,7 @@ final class OperatorChanges {
     Roster roster = state.getRoster();
     OperatorChange change =
         builder.setSequence(state.getGlobalState().getOperatorSequence()).build();
+    sentChanges.add(change);
     SignedOperatorChange signed = keys.signOperatorChange(change);
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster
