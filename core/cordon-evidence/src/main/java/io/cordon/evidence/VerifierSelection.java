@@ -12,6 +12,9 @@ import java.util.List;
  * The order in which accusers try a domain's hosts. All accusers of a subject start at the same.
  */
 final class VerifierSelection {
+  /** Few hosts of a domain come first, so that further liars cost an accuser no handshakes. */
+  private static final int FIRST_HOST_COUNT = 2;
+
   private VerifierSelection() {}
 
   /**
@@ -31,7 +34,8 @@ final class VerifierSelection {
         };
     ByteString hash =
         Digests.computeDigest(Purpose.EVIDENCE, Digests.encodeLong(domain), subjectBytes);
-    Collections.rotate(hosts, hash.asReadOnlyByteBuffer().getInt());
+    Collections.rotate(
+        hosts, -Math.floorMod(hash.asReadOnlyByteBuffer().getInt(), FIRST_HOST_COUNT));
     hosts.addAll(standbys.reversed());
     return hosts;
   }

@@ -65,6 +65,8 @@ public final class Node implements EventHandler {
   private final RebuildMonitor rebuild;
   private final QueryHandler queries;
   private final ActivityExchange activity;
+  private final PeerClassifier peers;
+  private final FloodMonitor floods;
   private final LongConsumer invalidMessageCounter;
   private Consumer<Payload> submissionListener = _ -> {};
 
@@ -100,6 +102,8 @@ public final class Node implements EventHandler {
     ConfigServer configServer =
         new ConfigServer(context.cluster(), context.environment(), standby::readHistory);
     stallMonitor = new StallMonitor(context, feed::getUpdateAgeMs, timeline);
+    peers = new PeerClassifier(context, clusterState, standby, replicas);
+    floods = new FloodMonitor(context, standby::getRoster, () -> !stallMonitor.isStalled());
     proofCopy = new StateProofCopy(context.environment(), clusterState, standby, feed);
     feedRouter =
         new FeedRouter(
@@ -158,21 +162,17 @@ public final class Node implements EventHandler {
     drain.start();
     clockMonitor.start();
     stallMonitor.start();
+    floods.start();
   }
 
   @Override
   public TrafficClass classifyTraffic(int host, Channel channel) {
-    boolean expected =
-        switch (channel) {
-          case CONSENSUS, CATCH_UP -> standby.isExpectedSender(host, channel);
-          case REPLICA, TRANSFER -> replicas.isGroupPeer(host);
-          case PROBE -> true;
-          case ENDORSEMENT -> replicas.isEndorsementPeer(host);
-          // Any host may send these. A correct one does so rarely, within its domain's burst.
-          case EVIDENCE, HISTORY -> false;
-          case FAILOVER, FEED, SUBMISSION, CLIENT -> false;
-        };
-    return expected ? TrafficClass.getExpectedClass(channel) : TrafficClass.UNSOLICITED;
+    return peers.classifyTraffic(host, channel);
+  }
+
+  @Override
+  public boolean isNeededPeer(int host) {
+    return peers.isNeededPeer(host);
   }
 
   @Override
@@ -182,6 +182,7 @@ public final class Node implements EventHandler {
         || (channel.isDomainLocal() && roster.getDomainOf(host) != context.domain())) {
       return;
     }
+    floods.recordMessage(host, channel);
     try {
       switch (channel) {
         case REPLICA, TRANSFER, PROBE, ENDORSEMENT -> replicas.onMessage(host, channel, message);
@@ -393,6 +394,7 @@ public final class Node implements EventHandler {
     @Override
     public void onUpdate(ClusterUpdate update) {
       standby.onFeedUpdate(update);
+      peers.onUpdate(update);
       timeline.onUpdate(update);
       replicas.onUpdate(update);
       relay.onUpdate(update);

@@ -10,6 +10,7 @@
  *       FeedBacklog}, {@code FeedRouter}, {@code FeedPosition}, {@code StateProofCopy}
  *   <li>Client calls other than requests: {@code QueryHandler}, {@code QueryBudget}, {@code
  *       DataQueries}, {@code DrainController}
+ *   <li>Peers: {@code PeerClassifier}, {@code FloodMonitor}
  *   <li>Monitoring: {@code ClusterGauges}, {@code ClusterOverview}, {@code EventTimeline}
  * </ul>
  */

@@ -239,7 +239,7 @@ public final class ReplicaHost {
         return true;
       }
     }
-    return candidateReports.hasCandidate(host);
+    return candidateReports.hasCandidate(host) || replicas.changes.isRecentSource(host);
   }
 
   /** Answers with a receipt or a refusal, or not at all if the outcome is unknown. */

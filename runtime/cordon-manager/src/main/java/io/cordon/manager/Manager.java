@@ -293,6 +293,11 @@ public final class Manager implements AutoCloseable {
     }
 
     @Override
+    public boolean isNeededPeer(int host) {
+      return getHandler().isNeededPeer(host);
+    }
+
+    @Override
     public void onPeerMessage(int host, Channel channel, ByteString message) {
       loop.runEvent(() -> getHandler().onPeerMessage(host, channel, message));
     }

@@ -5,6 +5,8 @@ import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Quota;
 import io.cordon.protocol.proto.Host;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
@@ -12,7 +14,9 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +31,16 @@ final class Acceptor {
   private static final int ACCEPT_BURST_PER_ADDRESS = 512;
   private static final int MAX_TRACKED_ADDRESSES = 16_384;
 
+  private static final long WAITING_POLL_INTERVAL_MS = 100;
+
+  /** Below the dialer's timeout, so that no quota is spent on a dial that is about to end. */
+  private static final long MAX_WAIT_MS = 9_000;
+
+  private static final String WAITING_HANDLER = "waiting";
+
+  private record WaitingSocket(SocketChannel socket, InetAddress address, long acceptedAtMs) {}
+
+  private final IoLoop loop;
   private final ClusterIdentity cluster;
   private final SslContext tlsContext;
   private final Callback callback;
@@ -35,6 +49,11 @@ final class Acceptor {
   private final SequencedSet<SocketChannel> pendingSockets = new LinkedHashSet<>();
   private final Quota acceptQuota =
       new Quota(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, MAX_TRACKED_ADDRESSES);
+
+  /** The pending sockets that have not been read. A refusal would only cause a further dial. */
+  private final List<WaitingSocket> waitingSockets = new ArrayList<>();
+
+  private boolean pollScheduled;
   private int maxPendingHandshakes = MAX_PENDING_HANDSHAKES;
 
   interface Callback {
@@ -44,8 +63,8 @@ final class Acceptor {
     /** See {@link AddressGroups}. */
     long assignAddressGroup(InetAddress address);
 
-    /** Runs one step of a handshake with a peer at {@code address} as a later event. */
-    void submitHandshakeTask(InetAddress address, Runnable task);
+    /** Returns null if a socket from {@code address} may not start its handshake now. */
+    HandshakeAdmission.@Nullable Permit tryAdmit(InetAddress address);
 
     void onPeerAccepted(int host, ConnectionKind kind, SocketChannel socket);
 
@@ -61,6 +80,7 @@ final class Acceptor {
       Callback callback,
       TransportCounters counters)
       throws IOException {
+    this.loop = loop;
     this.cluster = cluster;
     this.tlsContext = TlsContexts.createAcceptingContext(certificate);
     this.callback = callback;
@@ -69,6 +89,7 @@ final class Acceptor {
         loop.createServerBootstrap()
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -91,6 +112,10 @@ final class Acceptor {
     maxPendingHandshakes = handshakeCount;
   }
 
+  int getWaitingCount() {
+    return waitingSockets.size();
+  }
+
   void startAccepting() {
     serverSocket.config().setAutoRead(true);
   }
@@ -107,10 +132,48 @@ final class Acceptor {
     }
     pendingSockets.add(socket);
     InetAddress address = socket.remoteAddress().getAddress();
-    socket
-        .pipeline()
-        .addLast(new HandshakeGate(task -> callback.submitHandshakeTask(address, task)));
-    new AcceptingHandshake(socket).startHandshake(socket, tlsContext);
+    if (!tryStartHandshake(socket, address)) {
+      socket.pipeline().addLast(WAITING_HANDLER, new ResetHandler());
+      waitingSockets.add(new WaitingSocket(socket, address, IoLoop.getMonotonicTimeMs()));
+      schedulePoll();
+    }
+  }
+
+  private boolean tryStartHandshake(SocketChannel socket, InetAddress address) {
+    if (!(callback.tryAdmit(address) instanceof HandshakeAdmission.Permit permit)) {
+      return false;
+    }
+    if (socket.pipeline().get(WAITING_HANDLER) != null) {
+      socket.pipeline().remove(WAITING_HANDLER);
+    }
+    socket.pipeline().addLast(new HandshakeGate(permit.scheduler()));
+    new AcceptingHandshake(socket, permit).startHandshake(socket, tlsContext);
+    socket.config().setAutoRead(true);
+    return true;
+  }
+
+  private void schedulePoll() {
+    if (!pollScheduled && !waitingSockets.isEmpty() && !loop.isClosing()) {
+      pollScheduled = true;
+      loop.schedule(WAITING_POLL_INTERVAL_MS, this::pollWaitingSockets);
+    }
+  }
+
+  /** A stranger also stops waiting once this host's state shows that it is needed. */
+  private void pollWaitingSockets() {
+    pollScheduled = false;
+    long nowMs = IoLoop.getMonotonicTimeMs();
+    waitingSockets.removeIf(
+        waiting -> {
+          if (waiting.socket().isActive() && nowMs - waiting.acceptedAtMs() < MAX_WAIT_MS) {
+            return tryStartHandshake(waiting.socket(), waiting.address());
+          }
+          counters.rejectedConnections().accept(1);
+          pendingSockets.remove(waiting.socket());
+          waiting.socket().close();
+          return true;
+        });
+    schedulePoll();
   }
 
   private boolean tryAcquireAccept(InetAddress address) {
@@ -118,13 +181,23 @@ final class Acceptor {
         callback.assignAddressGroup(address), 1, IoLoop.getMonotonicTimeMs());
   }
 
+  /** Keeps the reset of a waiting socket out of the log. */
+  private static final class ResetHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
   private final class AcceptingHandshake extends Handshake {
     private final SocketChannel acceptedSocket;
+    private final HandshakeAdmission.Permit permit;
     private @Nullable Integer peerHost;
 
-    AcceptingHandshake(SocketChannel acceptedSocket) {
+    AcceptingHandshake(SocketChannel acceptedSocket, HandshakeAdmission.Permit permit) {
       super(cluster.getClusterId());
       this.acceptedSocket = acceptedSocket;
+      this.permit = permit;
     }
 
     @Override
@@ -145,6 +218,7 @@ final class Acceptor {
       hello.checkVersion();
       if (hello.kind() == ConnectionKind.CLIENT) {
         sendHello(socket, hello.createReply());
+        permit.refundAction().run();
         callback.onClientAccepted(socket);
       } else if (peerHost == null) {
         throw new InvalidMessageException("a %s connection needs a host certificate", hello.kind());

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,11 @@ public final class HostTransport implements Network {
   public interface Receiver {
     /** See {@link io.cordon.protocol.runtime.EventHandler#classifyTraffic}. */
     TrafficClass classifyTraffic(int host, Channel channel);
+
+    /** See {@link io.cordon.protocol.runtime.EventHandler#isNeededPeer}. */
+    default boolean isNeededPeer(int host) {
+      return true;
+    }
 
     void onPeerMessage(int host, Channel channel, ByteString message);
 
@@ -69,6 +75,7 @@ public final class HostTransport implements Network {
   private final TransportCounters counters;
   private final HostScheduler scheduler;
   private final InboundPriorities priorities;
+  private final HandshakeAdmission handshakes;
   private final NameResolver resolver;
   private final Link.Context linkContext;
   private final ClientConnections clients;
@@ -93,6 +100,7 @@ public final class HostTransport implements Network {
     scheduler =
         new HostScheduler(loop.createSchedulerDriver(), metrics, roster.getActiveDomains().size());
     priorities = new InboundPriorities(scheduler, options, receiver, roster);
+    handshakes = new HandshakeAdmission(scheduler, priorities, options.domain(), receiver);
     HostCertificate certificate =
         HostCertificate.generateCertificate(options.host(), options.signer());
     resolver = new NameResolver(loop, InetAddress::getAllByName);
@@ -111,6 +119,10 @@ public final class HostTransport implements Network {
         "transport_connected_links",
         "Control and bulk links to peers that have a connection.",
         () -> linksByHost.values().stream().filter(Link::isConnected).count());
+    metrics.registerGauge(
+        "transport_waiting_strangers",
+        "Accepted sockets whose handshake waits for their domain's quota.",
+        acceptor::getWaitingCount);
     metrics.registerGauge(
         "transport_queued_bytes", "Bytes in outbound queues.", this::getQueuedBytes);
   }
@@ -159,6 +171,16 @@ public final class HostTransport implements Network {
   @Override
   public void setSaturated(Workload workload, boolean saturated) {
     scheduler.setSaturated(workload, saturated);
+  }
+
+  @Override
+  public boolean hasExcessBacklog(int domain) {
+    return scheduler.hasExcessBacklog(domain);
+  }
+
+  @Override
+  public void setRestricted(int domain, boolean restricted) {
+    scheduler.setRestricted(domain, restricted);
   }
 
   @Override
@@ -273,8 +295,8 @@ public final class HostTransport implements Network {
     }
 
     @Override
-    public void submitHandshakeTask(InetAddress address, Runnable task) {
-      priorities.submitHandshakeTask(address, task);
+    public HandshakeAdmission.@Nullable Permit tryAdmit(InetAddress address) {
+      return handshakes.tryAdmit(address);
     }
 
     @Override

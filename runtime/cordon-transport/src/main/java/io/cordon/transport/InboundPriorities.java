@@ -1,16 +1,18 @@
 package io.cordon.transport;
 
 import io.cordon.protocol.Roster;
-import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.TrafficClass;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
-/** Gives the input of peers, clients and handshakes its class and source in the scheduler. */
+/** Gives the input of peers and clients its class and source in the scheduler. */
 final class InboundPriorities {
   private final HostScheduler scheduler;
   private final HostTransport.Options options;
@@ -21,6 +23,7 @@ final class InboundPriorities {
   /** The address of each host's latest authenticated connection, or of its roster entry. */
   private final Map<Integer, InetAddress> addressesByHost = new HashMap<>();
 
+  private final Map<InetAddress, Set<Integer>> hostsByAddress = new HashMap<>();
   private Roster roster;
 
   InboundPriorities(
@@ -40,23 +43,36 @@ final class InboundPriorities {
     scheduler.setDomainCount(roster.getActiveDomains().size());
   }
 
+  Roster getRoster() {
+    return roster;
+  }
+
   void recordListedAddress(int host, InetAddress address) {
-    addressesByHost.putIfAbsent(host, address);
+    if (!addressesByHost.containsKey(host)) {
+      recordAddress(host, address);
+    }
   }
 
   void recordAddress(int host, InetAddress address) {
-    addressesByHost.put(host, address);
+    if (addressesByHost.put(host, address) instanceof InetAddress previousAddress) {
+      hostsByAddress.computeIfPresent(
+          previousAddress, (_, hosts) -> hosts.remove(host) && hosts.isEmpty() ? null : hosts);
+    }
+    hostsByAddress.computeIfAbsent(address, _ -> new TreeSet<>()).add(host);
+  }
+
+  /** Returns the active hosts that are known to have {@code address}. */
+  List<Integer> listHostsAt(InetAddress address) {
+    return hostsByAddress.getOrDefault(address, Set.of()).stream()
+        .filter(roster::isActiveHost)
+        .toList();
   }
 
   long assignAddressGroup(InetAddress address) {
-    if (address instanceof Inet6Address) {
-      for (Map.Entry<Integer, InetAddress> entry : addressesByHost.entrySet()) {
-        if (entry.getValue().equals(address) && roster.isActiveHost(entry.getKey())) {
-          return AddressGroups.getHostGroupId(entry.getKey());
-        }
-      }
-    }
-    return addressGroups.assignGroup(address);
+    List<Integer> hosts = address instanceof Inet6Address ? listHostsAt(address) : List.of();
+    return hosts.isEmpty()
+        ? addressGroups.assignGroup(address)
+        : AddressGroups.getHostGroupId(hosts.getFirst());
   }
 
   InboundScheduler createPeerScheduler(int host) {
@@ -74,37 +90,6 @@ final class InboundPriorities {
 
   InboundScheduler createClientScheduler(long addressGroupId) {
     return (_, task) -> submitTask(TrafficClass.CLIENTS, addressGroupId, task);
-  }
-
-  /**
-   * Before TLS, only the source address identifies a peer. It selects a priority and grants no
-   * access. If several hosts share the address, the one with the highest priority applies.
-   */
-  void submitHandshakeTask(InetAddress address, Runnable task) {
-    TrafficClass bestClass = TrafficClass.HANDSHAKES;
-    // The sign bit separates addresses from domain indexes.
-    long source = assignAddressGroup(address) | Long.MIN_VALUE;
-    for (Map.Entry<Integer, InetAddress> entry : addressesByHost.entrySet()) {
-      int host = entry.getKey();
-      if (entry.getValue().equals(address) && roster.isActiveHost(host)) {
-        TrafficClass hostClass = classifyHandshake(host);
-        if (hostClass.compareTo(bestClass) <= 0) {
-          bestClass = hostClass;
-          source = roster.getDomainOf(host);
-        }
-      }
-    }
-    scheduler.submitTask(bestClass, source, task);
-  }
-
-  private TrafficClass classifyHandshake(int host) {
-    if (roster.getDomainOf(host) == options.domain()) {
-      return TrafficClass.OWN_DOMAIN;
-    }
-    boolean expected =
-        (roster.isStandby(host) && roster.isStandby(options.host()))
-            || receiver.classifyTraffic(host, Channel.REPLICA) != TrafficClass.UNSOLICITED;
-    return expected ? TrafficClass.REPAIR : TrafficClass.HANDSHAKES;
   }
 
   private void submitTask(TrafficClass trafficClass, long source, LongSupplier task) {

@@ -169,6 +169,11 @@ final class TestNetwork implements AutoCloseable {
     }
 
     @Override
+    public boolean isNeededPeer(int host) {
+      return !unexpectedHosts.contains(host);
+    }
+
+    @Override
     public void onPeerMessage(int host, Channel channel, ByteString message) {
       inbox.add(new Received(host, channel, message));
     }

@@ -16,6 +16,14 @@ public interface EventHandler {
     return TrafficClass.getExpectedClass(channel);
   }
 
+  /**
+   * Returns whether this host's work needs a connection with {@code host}, which is in another
+   * domain. Any other host is a stranger, whose connections wait for its domain's quota.
+   */
+  default boolean isNeededPeer(int host) {
+    return true;
+  }
+
   /** Handles untrusted bytes from the authenticated {@code host}. */
   void onPeerMessage(int host, Channel channel, ByteString message);
 

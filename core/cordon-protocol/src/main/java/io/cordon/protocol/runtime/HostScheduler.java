@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -63,6 +64,9 @@ public final class HostScheduler {
   /** Under a flood, the machine spent four times as much on unsolicited traffic as was charged. */
   private static final int SATURATED_COST_FACTOR = 4;
 
+  /** A restricted domain keeps this fraction of its allowance in the classes open to all hosts. */
+  private static final int RESTRICTED_RATE_DIVISOR = 4;
+
   private static final long SOURCE_QUANTUM_US = 1_000;
   private static final long EXCESS_POLL_INTERVAL_MS = 20;
   private static final int MAX_SOURCES_PER_CLASS = 16_384;
@@ -91,9 +95,15 @@ public final class HostScheduler {
 
   private final Level excessLevel;
   private final TokenBucket excessAllowance;
+
+  /** The queues of restricted domains that wait for their allowance. */
+  private final Deque<SourceQueue> suspendedQueues = new ArrayDeque<>();
+
   private final Set<Workload> saturatedWorkloads = EnumSet.noneOf(Workload.class);
+  private final Set<Long> restrictedDomains = new HashSet<>();
   private int domainCount;
   private long addedCostUs;
+  private long lastPromotionMs = Long.MIN_VALUE;
   private boolean chargingNetworkCosts;
   private boolean sliceScheduled;
   private boolean pollScheduled;
@@ -132,6 +142,33 @@ public final class HostScheduler {
   }
 
   /**
+   * In the classes that are open to all hosts, a restricted domain gets a fraction of its allowance
+   * and no part of the excess.
+   */
+  public void setRestricted(int domain, boolean restricted) {
+    if (restricted) {
+      restrictedDomains.add((long) domain);
+    } else {
+      restrictedDomains.remove((long) domain);
+    }
+  }
+
+  public boolean isRestricted(int domain) {
+    return restrictedDomains.contains((long) domain);
+  }
+
+  /**
+   * Returns whether unsolicited messages of {@code domain} wait because it has used its allowance.
+   * In the other classes, hostile hosts or clients can make a correct domain exceed it.
+   */
+  public boolean hasExcessBacklog(int domain) {
+    return levels.get(TrafficClass.UNSOLICITED.ordinal()).queuesBySource.get((long) domain)
+            instanceof SourceQueue queue
+        && !queue.tasks.isEmpty()
+        && !queue.hasAllowance(driver.getMonotonicTimeMs());
+  }
+
+  /**
    * Runs {@code task} as a later event. Tasks with the same class and source run in order.
    *
    * @param source identifies the sender within the class, such as a domain or an address
@@ -140,7 +177,7 @@ public final class HostScheduler {
     Level level = levels.get(trafficClass.ordinal());
     SourceQueue queue = level.queuesBySource.get(source);
     if (queue == null) {
-      queue = new SourceQueue(trafficClass);
+      queue = new SourceQueue(trafficClass, source);
       level.queuesBySource.put(source, queue);
     }
     queue.tasks.add(task);
@@ -192,7 +229,11 @@ public final class HostScheduler {
 
   private void runSlice() {
     long nowMs = driver.getMonotonicTimeMs();
-    promoteQueues(nowMs);
+    if (nowMs != lastPromotionMs) {
+      lastPromotionMs = nowMs;
+      promoteQueues(excessLevel.activeQueues, nowMs);
+      promoteQueues(suspendedQueues, nowMs);
+    }
     long startUs = driver.getCpuTimeUs();
     long timeUs = startUs;
     while (selectLevel(nowMs) instanceof Level level) {
@@ -212,7 +253,7 @@ public final class HostScheduler {
       timeUs = endUs;
     }
     sliceScheduled = false;
-    if (!excessLevel.activeQueues.isEmpty() && !pollScheduled) {
+    if (!pollScheduled && !(excessLevel.activeQueues.isEmpty() && suspendedQueues.isEmpty())) {
       pollScheduled = true;
       driver.schedule(
           EXCESS_POLL_INTERVAL_MS,
@@ -249,15 +290,19 @@ public final class HostScheduler {
   }
 
   /** Returns the queues whose allowance has recovered to their class. */
-  private void promoteQueues(long nowMs) {
-    for (int count = excessLevel.activeQueues.size(); count > 0; count--) {
-      SourceQueue queue = excessLevel.activeQueues.removeFirst();
+  private void promoteQueues(Deque<SourceQueue> queues, long nowMs) {
+    for (int count = queues.size(); count > 0; count--) {
+      SourceQueue queue = queues.removeFirst();
       if (queue.hasAllowance(nowMs)) {
         levels.get(queue.trafficClass.ordinal()).addFirst(queue, nowMs);
       } else {
-        excessLevel.activeQueues.addLast(queue);
+        demoteQueue(queue);
       }
     }
+  }
+
+  private void demoteQueue(SourceQueue queue) {
+    (queue.isRestricted() ? suspendedQueues : excessLevel.activeQueues).addLast(queue);
   }
 
   /** Returns the level whose first queue runs next, or null if no task may run. */
@@ -295,7 +340,7 @@ public final class HostScheduler {
       } else if (queue.hasAllowance(nowMs)) {
         return true;
       } else {
-        excessLevel.activeQueues.addLast(queues.removeFirst());
+        demoteQueue(queues.removeFirst());
       }
     }
     return false;
@@ -326,6 +371,7 @@ public final class HostScheduler {
   /** The tasks of one source in one class. */
   private final class SourceQueue {
     final TrafficClass trafficClass;
+    final long source;
     final Deque<Runnable> tasks = new ArrayDeque<>();
     final @Nullable TokenBucket allowance;
     long deficitUs;
@@ -333,10 +379,11 @@ public final class HostScheduler {
     long warmUpCreditUs = WARM_UP_CREDIT_US;
     long warmUpCreditTimeMs = driver.getMonotonicTimeMs();
 
-    /** Whether the queue is running or is among a level's active queues. */
+    /** Whether the queue is running or waits, in a level or suspended. */
     boolean active;
 
-    SourceQueue(TrafficClass trafficClass) {
+    SourceQueue(TrafficClass trafficClass, long source) {
+      this.source = source;
       this.trafficClass = trafficClass;
       allowance =
           trafficClass.sharePercent == 0
@@ -361,9 +408,13 @@ public final class HostScheduler {
       if (allowance == null) {
         return true;
       }
-      allowance.setRate(
-          trafficClass.sharePercent * US_PER_SECOND_PER_PERCENT / Math.max(1, domainCount));
+      long rate = trafficClass.sharePercent * US_PER_SECOND_PER_PERCENT / Math.max(1, domainCount);
+      allowance.setRate(isRestricted() ? rate / RESTRICTED_RATE_DIVISOR : rate);
       return allowance.tryAcquire(0, nowMs);
+    }
+
+    boolean isRestricted() {
+      return trafficClass.isOpenToAllHosts() && restrictedDomains.contains(source);
     }
   }
 }

@@ -18,6 +18,14 @@ public interface Network {
   /** See {@link HostScheduler#setSaturated}. */
   default void setSaturated(Workload workload, boolean saturated) {}
 
+  /** See {@link HostScheduler#hasExcessBacklog}. */
+  default boolean hasExcessBacklog(int domain) {
+    return false;
+  }
+
+  /** See {@link HostScheduler#setRestricted}. */
+  default void setRestricted(int domain, boolean restricted) {}
+
   /** Connects to {@code host} if it is not connected, so that a later message need not wait. */
   default void prepareConnection(int host) {}
 

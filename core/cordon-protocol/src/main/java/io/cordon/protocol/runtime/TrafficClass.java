@@ -11,15 +11,18 @@ public enum TrafficClass {
   BLOCKS(/* quantumMs= */ 16, /* sharePercent= */ 100, /* burstMs= */ 250),
   /** Batches and headers from the hosts of a common group, and its endorsements. */
   GROUPS(/* quantumMs= */ 8, /* sharePercent= */ 300, /* burstMs= */ 250),
-  /** Probes and their answers, which any host may send. */
+  /** Probes and their answers, between a shard's witnesses and its holders. */
   PROBES(/* quantumMs= */ 4, /* sharePercent= */ 60, /* burstMs= */ 250),
   /** Calls of clients. Their source is an address. */
   CLIENTS(/* quantumMs= */ 8, /* sharePercent= */ 0, /* burstMs= */ 0),
-  /** Transfers within a group, requested log ranges, and handshakes of expected peers. */
+  /** Handshakes from addresses that no host has, which are those of clients. */
+  CLIENT_HANDSHAKES(/* quantumMs= */ 4, /* sharePercent= */ 0, /* burstMs= */ 0),
+
+  /** Transfers within a group, requested log ranges, and handshakes of needed peers. */
   REPAIR(/* quantumMs= */ 4, /* sharePercent= */ 200, /* burstMs= */ 500),
   /** Messages for which the receiver's state gives no reason. */
   UNSOLICITED(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 50),
-  /** All other handshakes. The burst covers one with each host of a domain. */
+  /** Handshakes from the addresses of strangers, which also have a quota of connections. */
   HANDSHAKES(/* quantumMs= */ 2, /* sharePercent= */ 9, /* burstMs= */ 150);
 
   /** The CPU time that the class may use before every lower class has had its own quantum. */
@@ -37,7 +40,7 @@ public enum TrafficClass {
     this.burstMs = burstMs;
   }
 
-  /** Returns whether every host of the cluster can cause tasks in this class. */
+  /** Returns whether hosts outside this host's groups can cause tasks in this class. */
   boolean isOpenToAllHosts() {
     return this == PROBES || this == UNSOLICITED || this == HANDSHAKES;
   }

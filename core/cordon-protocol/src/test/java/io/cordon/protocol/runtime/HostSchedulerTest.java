@@ -100,6 +100,35 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void restrictedDomainsGetAQuarterOfTheirAllowanceAndLeaveTheExcessToOthers() {
+    startFlood(13);
+    assertThat(scheduler.hasExcessBacklog(0)).isTrue();
+    IntStream.range(0, 13).forEach(domain -> scheduler.setRestricted(domain, true));
+    long startUs = loop.cpuTimeUs;
+
+    loop.runForMs(20_000);
+    // A domain's allowance is 0.225% of the core.
+    assertThat(loop.cpuTimeUs - startUs).isCloseTo(13 * 45_000L / 4, withinPercentage(5));
+
+    Sender correct = new Sender(TrafficClass.UNSOLICITED, 20, 1_000, 1);
+    loop.runForMs(400);
+    assertThat(correct.usedUs).isGreaterThanOrEqualTo(300_000);
+  }
+
+  @Test
+  void aRestrictionSparesTheClassesOfBlocksAndGroups() {
+    scheduler.setRestricted(1, true);
+    Sender validator = new Sender(TrafficClass.BLOCKS, 1, 500, 3);
+    loop.runForMs(2_000);
+    validator.usedUs = 0;
+
+    loop.runForMs(10_000);
+
+    assertThat(validator.usedUs).isCloseTo(250_000L + 200_000, withinPercentage(2));
+    assertThat(scheduler.hasExcessBacklog(1)).isFalse();
+  }
+
+  @Test
   void floodGetsAQuarterOfItsShareOnASaturatedHost() {
     scheduler.setSaturated(Workload.REPLICAS, true);
     startFlood(13);

@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class ChangeBackfill {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeBackfill.class);
 
+  private static final long SOURCE_LIFETIME_MS = 30_000;
+
   /** A new copy catches up first. */
   private static final long START_DELAY_MS = 2_000;
 
@@ -61,6 +63,7 @@ final class ChangeBackfill {
   private final DiskQueue headReads;
   private final ChainWalks walks = new ChainWalks();
   private final Map<Integer, Long> lastFailuresMsByHost = new HashMap<>();
+  private final Map<Integer, Long> lastDeliveriesMsByHost = new HashMap<>();
   private int openReadCount;
   private long nextAuditReadMs = Long.MIN_VALUE;
   private long nextGapAuditReadMs = Long.MIN_VALUE;
@@ -109,6 +112,7 @@ final class ChangeBackfill {
     if (!blocks.isEmpty()) {
       blocks.reversed().forEach(block -> store.addCopiedBlock(new EncodedBlock(block)));
       walk.sourceHosts.add(host);
+      lastDeliveriesMsByHost.put(host, nowMs);
       walk.checked = false;
       walk.readCount = 0;
       continueBefore(walk, blocks.getLast());
@@ -118,6 +122,11 @@ final class ChangeBackfill {
       nextRequestMs = Math.min(nextRequestMs, nowMs + STEP_INTERVAL_MS);
     }
     scheduleStep();
+  }
+
+  boolean isRecentSource(int host) {
+    return lastDeliveriesMsByHost.get(host) instanceof Long timeMs
+        && context.getNowMs() - timeMs < SOURCE_LIFETIME_MS;
   }
 
   /** Copying slows down for requests, on both hosts. It never stops, because operators wait. */

@@ -156,6 +156,11 @@ public final class ChangeHistory {
             context.clusterState.getGlobalState().getDowntimesList());
   }
 
+  /** Returns whether {@code host} has recently supplied blocks that this host lacked. */
+  public boolean isRecentSource(int host) {
+    return backfill.isRecentSource(host);
+  }
+
   /** Returns whether {@code change_history_hours} is positive. */
   public boolean isEnabled() {
     return context.environment.getChangeDisk().getRetentionMs() > 0;

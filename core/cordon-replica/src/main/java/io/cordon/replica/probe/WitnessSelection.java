@@ -59,7 +59,8 @@ public final class WitnessSelection {
             .count();
   }
 
-  static boolean isWitness(LocalClusterState clusterState, int host, int shard) {
+  /** Returns whether the active {@code host} is a witness of {@code shard} of either kind. */
+  public static boolean isWitness(LocalClusterState clusterState, int host, int shard) {
     int domain = clusterState.getRoster().getDomainOf(host);
     return selectWitness(clusterState, domain, shard) == host
         || selectOutsideWitness(clusterState, domain, shard) == host;

@@ -1,0 +1,98 @@
+package io.cordon.transport;
+
+import static io.cordon.transport.TestNetwork.createMessage;
+import static io.cordon.transport.TestNetwork.takeNext;
+import static io.cordon.transport.TestNetwork.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.transport.TestNetwork.TestClient;
+import io.cordon.transport.TestNetwork.TestHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Host 0 receives. Hosts 5 to 9 form domain 1, and are strangers to it like those of domain 2. */
+@EnabledOnOs(OS.LINUX)
+class StrangersTest {
+  private static final ByteString MESSAGE = createMessage(100);
+
+  private final TestNetwork network = new TestNetwork(40, 5);
+  private TestHost receiver;
+
+  @BeforeEach
+  void startReceiver() throws IOException {
+    receiver = network.startHost(0);
+    IntStream.range(5, 15).forEach(receiver.unexpectedHosts::add);
+  }
+
+  @AfterEach
+  void closeNetwork() throws Exception {
+    network.close();
+  }
+
+  @Test
+  void theStrangersOfADomainConnectAtOneASecondAndLoseNoMessage() throws Exception {
+    TestHost[] senders = new TestHost[4];
+    for (int index = 0; index < senders.length; index++) {
+      senders[index] = network.startHost(5 + index);
+    }
+    long startNs = System.nanoTime();
+    for (TestHost sender : senders) {
+      sender.send(0, Channel.EVIDENCE, MESSAGE);
+    }
+
+    waitUntil(() -> receiver.inbox.size() == senders.length);
+    assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
+        .isGreaterThanOrEqualTo(990L * (senders.length - HandshakeAdmission.STRANGER_BURST));
+  }
+
+  @Test
+  void waitingStrangersDelayNoClientNoNeededPeerAndNoOtherDomain() throws Exception {
+    exhaustRestrictedDomain();
+    receiver.unexpectedHosts.remove(9);
+
+    network.startHost(9).send(0, Channel.REPLICA, MESSAGE);
+    assertThat(takeNext(receiver.inbox).host()).isEqualTo(9);
+    network.startHost(10).send(0, Channel.EVIDENCE, MESSAGE);
+    assertThat(takeNext(receiver.inbox).host()).isEqualTo(10);
+    TestClient client = network.startClient();
+    client.send(0, MESSAGE);
+    assertThat(takeNext(client.inbox)).isEqualTo(MESSAGE);
+
+    assertThat(receiver.getMetric("waiting_strangers")).isEqualTo(49);
+  }
+
+  @Test
+  void aWaitingStrangerConnectsOnceItIsNeeded() throws Exception {
+    exhaustRestrictedDomain();
+    TestHost sender = network.startHost(9);
+    sender.send(0, Channel.REPLICA, MESSAGE);
+    waitUntil(() -> receiver.getMetric("waiting_strangers") == 50);
+
+    receiver.unexpectedHosts.remove(9);
+
+    assertThat(takeNext(receiver.inbox).host()).isEqualTo(9);
+    assertThat(sender.getMetric("failed_dials")).isZero();
+  }
+
+  /** Opens 50 sockets from host 5, of which the first takes the quota for 16 s. */
+  private void exhaustRestrictedDomain() throws Exception {
+    receiver.runOnLoop(() -> receiver.transport.setRestricted(1, true));
+    Host endpoint = network.getEndpoint(0);
+    InetAddress source = InetAddress.getByName(network.getEndpoint(5).getAddress());
+    for (int count = 0; count < 50; count++) {
+      network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort(), source, 0));
+    }
+    waitUntil(() -> receiver.getMetric("waiting_strangers") == 49);
+  }
+}
