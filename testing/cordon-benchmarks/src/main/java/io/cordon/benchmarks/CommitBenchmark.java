@@ -47,7 +47,7 @@ public class CommitBenchmark extends BenchmarkDefaults {
     }
   }
 
-  /** One operation is a commit of 1,400 votes and 42 headers, with its share of the sweeps. */
+  /** One operation is a commit of 1,300 votes and 17 reports, with its share of the sweeps. */
   @Benchmark
   @OperationsPerInvocation(MEASURED_COMMITS)
   public void applyCommit(RestoredState state, Blackhole blackhole) {

@@ -6,13 +6,10 @@ import io.cordon.cluster.CommitEffects;
 import io.cordon.cluster.PayloadQueue;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.fixtures.TestCluster;
-import io.cordon.protocol.Bundles;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Ed25519;
-import io.cordon.protocol.proto.Bundle;
-import io.cordon.protocol.proto.BundledBatch;
 import io.cordon.protocol.proto.CheckpointReport;
 import io.cordon.protocol.proto.Domain;
 import io.cordon.protocol.proto.Genesis;
@@ -30,20 +27,20 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * The commits of the reference deployment: 40 domains of 10 hosts, 300 objects of 7 replicas, a
- * batch of each object in each round of 40 ms, and the votes and checkpoint reports of all 20
- * copies. The property {@code bundles=false} selects single votes.
+ * The commits of the reference deployment: 40 domains of 10 hosts, 20 shards of 7 members, a batch
+ * of each member in every third round, and the votes and checkpoint reports of all 28 copies.
  */
 public final class ReferenceLog {
   public static final int DOMAIN_COUNT = 40;
-  public static final int ROUND_MS = 40;
+  public static final int ROUND_MS = 30;
 
   private static final int OBJECT_COUNT = 300;
-  private static final int COPYSET_COUNT = 14;
-  private static final int PROPOSER_COUNT = 7 * COPYSET_COUNT;
+  private static final int SHARD_COUNT = 20;
+  private static final int MEMBER_COUNT = 7;
+  private static final int COPY_COUNT = 28;
+  private static final int ROUNDS_PER_BATCH = 3;
+  private static final int BATCH_KIB = 4;
   private static final int JOIN_COMMITS = 10;
-  private static final boolean USES_BUNDLES = !"false".equals(System.getProperty("bundles"));
-  private static final int OBJECTS_STARTED_PER_ROUND = 4;
   private static final int BATCH_LIFETIME_MS = 3_750;
   private static final long START_TIME_MS = 1_800_000_000_000L;
 
@@ -51,9 +48,10 @@ public final class ReferenceLog {
   private final TestCluster cluster =
       TestCluster.newBuilder()
           .setDomains(DOMAIN_COUNT, 10)
-          .setObjects(OBJECT_COUNT, 7)
+          .setObjects(OBJECT_COUNT, MEMBER_COUNT)
+          .setShardCount(SHARD_COUNT)
           .setScheme(Ed25519.INSTANCE)
-          .setParameters(Limits.createDefaultParameters(OBJECT_COUNT))
+          .setParameters(Limits.DEFAULT_PARAMETERS.toBuilder().setCopyCount(COPY_COUNT).build())
           .customizeGenesis(ReferenceLog::keepThreeStandbys)
           .build();
   private final ClusterStateMachine stateMachine = new ClusterStateMachine(cluster.getIdentity());
@@ -111,20 +109,14 @@ public final class ReferenceLog {
   /** Applies the next commit and returns its blocks, one for each domain. */
   public List<DomainBlock> createCommit() {
     long logTimeMs = getLogTimeMs(++commitIndex);
-    // Objects start one after another, which spreads their checkpoints over the rounds.
-    int activeCount =
-        Math.clamp((commitIndex - JOIN_COMMITS) * OBJECTS_STARTED_PER_ROUND, 0, OBJECT_COUNT);
-    for (int proposer = 0; proposer < Math.min(PROPOSER_COUNT, activeCount); proposer++) {
-      Bundle.Builder bundle = Bundle.newBuilder();
-      for (int object = proposer; object < activeCount; object += PROPOSER_COUNT) {
-        bundle
-            .addBatchesBuilder()
-            .setShard(object)
-            .setBatchDigest(createDigest())
-            .setExpiryMs(logTimeMs + BATCH_LIFETIME_MS)
-            .setBatchKib(1);
+    // Shards start one after another, which spreads their checkpoints over the rounds.
+    int activeCount = Math.clamp(commitIndex - JOIN_COMMITS, 0, SHARD_COUNT);
+    int batchCount = 0;
+    for (int proposer = 0; proposer < activeCount * MEMBER_COUNT; proposer++) {
+      if ((commitIndex + proposer) % ROUNDS_PER_BATCH == 0) {
+        submitVotes(proposer / MEMBER_COUNT, proposer % MEMBER_COUNT, logTimeMs);
+        batchCount++;
       }
-      submitVotes(bundle.build(), holders.get(proposer).get(proposer / COPYSET_COUNT));
     }
     List<DomainBlock> blocks = new ArrayList<>();
     for (int domain = 0; domain < DOMAIN_COUNT; domain++) {
@@ -140,35 +132,23 @@ public final class ReferenceLog {
           .filter(OrderEntry::getCheckpoint)
           .forEach(this::submitReports);
     }
-    if (entryCount != activeCount) {
+    if (entryCount != batchCount) {
       throw new IllegalStateException(
-          "commit %d has %d entries, expected %d".formatted(commitIndex, entryCount, activeCount));
+          "commit %d has %d entries, expected %d".formatted(commitIndex, entryCount, batchCount));
     }
     return blocks;
   }
 
-  private void submitVotes(Bundle bundle, Member proposer) {
-    ByteString bundleDigest = Bundles.hashBundle(bundle);
-    List<Member> hosts = holders.get(bundle.getBatches(0).getShard());
-    for (int rank = 0; rank < hosts.size(); rank++) {
-      boolean isProposer = hosts.get(rank).equals(proposer);
-      Payload.Builder payload = Payload.newBuilder();
-      for (int index = 0; index < bundle.getBatchesCount(); index++) {
-        BundledBatch batch = bundle.getBatches(index);
-        Vote.Builder vote =
-            payload
-                .addVotesBuilder()
-                .setReplicaId(holders.get(batch.getShard()).get(rank).getReplicaId())
-                .setBatchDigest(batch.getBatchDigest())
-                .setExpiryMs(batch.getExpiryMs())
-                .setBatchKib(batch.getBatchKib())
-                .setByProposer(isProposer);
-        if (USES_BUNDLES && !isProposer) {
-          vote.setBundleDigest(bundleDigest).setBundleIndex(index);
-        }
-      }
-      submitPayload(
-          hosts.get(rank), USES_BUNDLES && isProposer ? payload.addBundles(bundle) : payload);
+  private void submitVotes(int shard, int proposerIndex, long logTimeMs) {
+    Vote.Builder vote =
+        Vote.newBuilder()
+            .setBatchDigest(createDigest())
+            .setExpiryMs(logTimeMs + BATCH_LIFETIME_MS)
+            .setBatchKib(BATCH_KIB);
+    for (Member holder : holders.get(shard)) {
+      vote.setReplicaId(holder.getReplicaId())
+          .setByProposer(holder.equals(holders.get(shard).get(proposerIndex)));
+      submitPayload(holder, Payload.newBuilder().addVotes(vote));
     }
   }
 

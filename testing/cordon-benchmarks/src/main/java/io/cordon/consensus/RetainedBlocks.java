@@ -12,6 +12,7 @@ import io.cordon.protocol.PayloadLimits;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A DAG that grows and is pruned like a standby's. */
 public final class RetainedBlocks {
@@ -23,7 +24,8 @@ public final class RetainedBlocks {
     this.validators = validators;
   }
 
-  public void addRound(List<DomainBlock> blocks) {
+  /** Returns the commit that the round decides, or null. */
+  public @Nullable Commit addRound(List<DomainBlock> blocks) {
     for (DomainBlock block : blocks) {
       BlockContent content = BlockContent.newBuilder().setPayload(block.payload()).build();
       new BlockBuilder(validators.get(block.domain()), /* bootId= */ 1)
@@ -39,8 +41,9 @@ public final class RetainedBlocks {
               content)
           .forEach(committer.getDag()::tryAddBlock);
     }
-    committer.tryCommit();
+    Commit commit = committer.tryCommit();
     committer.getDag().archiveRounds(committer.getCommittedRound() - 1);
     committer.getDag().pruneRounds(committer.getCommittedRound() - LocalLog.RETAINED_ROUNDS);
+    return commit;
   }
 }

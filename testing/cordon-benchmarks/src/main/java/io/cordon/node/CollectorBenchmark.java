@@ -2,9 +2,11 @@ package io.cordon.node;
 
 import io.cordon.benchmarks.ReferenceLog;
 import io.cordon.benchmarks.ReplicaLoad;
+import io.cordon.consensus.Commit;
 import io.cordon.consensus.RetainedBlocks;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.node.proto.FeedPage;
+import io.cordon.node.records.RecordArchive;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.runtime.HostContext;
 import java.io.IOException;
@@ -23,6 +25,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class CollectorBenchmark {
   private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(ReferenceLog.ROUND_MS);
+
+  private static final int COMMITS_PER_ARCHIVE_SWEEP = 100;
 
   private CollectorBenchmark() {}
 
@@ -65,8 +69,14 @@ public final class CollectorBenchmark {
             validators.getFirst().environment(),
             log.getStateMachine()::createFullUpdate,
             FeedPage::newBuilder);
+    RecordArchive archive = new RecordArchive(/* domain= */ 0);
     return () -> {
-      blocks.addRound(log.createCommit());
+      if (blocks.addRound(log.createCommit()) instanceof Commit commit) {
+        archive.addRecords(commit, log.getLastEffects().acceptedRecords());
+        if (commit.index() % COMMITS_PER_ARCHIVE_SWEEP == 0) {
+          archive.removeExpired(log.getStateMachine(), commit.index() * ReferenceLog.ROUND_MS);
+        }
+      }
       feed.publishUpdate(log.getLastEffects().update());
       if (log.getLastEffects().checkpoint()) {
         log.getStateMachine().createSnapshot();

@@ -33,6 +33,9 @@ public final class Committer {
   /** A block is not committed once it is this many rounds below the last commit. */
   public static final int GARBAGE_DEPTH_ROUNDS = 64;
 
+  /** Scores and the selection of parents read the tallies of up to three committed rounds. */
+  private static final int TALLIED_ROUNDS = 4;
+
   private static final Comparator<Commit.Block> COMMIT_ORDER =
       Comparator.comparingLong(Commit.Block::round)
           .thenComparingInt(Commit.Block::domain)
@@ -84,6 +87,7 @@ public final class Committer {
         committedRound = decidedRound;
         schedule.scoreCommit(dag, anchors);
         dag.setGarbageRound(computeGarbageRound(committedRound));
+        dag.releaseTallies(committedRound - TALLIED_ROUNDS, tipRounds);
         commitIndex++;
         return new Commit(
             commitIndex, logTimeMs, timelines.getFirstCommitIndex() == commitIndex, blocks);

@@ -52,7 +52,7 @@ public final class Dag {
   public @Nullable Vertex tryAddBlock(Block block) {
     List<Vertex> parents = new ArrayList<>(roster.getDomainCount());
     List<BlockKey> missingParents = new ArrayList<>();
-    resolveParents(block, parents, missingParents);
+    resolveParents(block, garbageRound, parents, missingParents);
     if (!missingParents.isEmpty()) {
       return null;
     }
@@ -85,17 +85,29 @@ public final class Dag {
     return vertex;
   }
 
+  /** Returns the parents of {@code vertex} that are not pruned. */
+  public List<Vertex> listParents(Vertex vertex) {
+    if (!vertex.isReleased()) {
+      return vertex.parents.stream().filter(parent -> parent.getRound() > prunedRound).toList();
+    }
+    List<Vertex> parents = new ArrayList<>();
+    resolveParents(
+        Block.decodeTrusted(vertex.block.getEncoding()), prunedRound, parents, new ArrayList<>());
+    return parents;
+  }
+
   public List<BlockKey> findMissingParents(Block block) {
     List<BlockKey> missingParents = new ArrayList<>();
-    resolveParents(block, new ArrayList<>(), missingParents);
+    resolveParents(block, garbageRound, new ArrayList<>(), missingParents);
     return missingParents;
   }
 
-  private void resolveParents(Block block, List<Vertex> parents, List<BlockKey> missingParents) {
+  private void resolveParents(
+      Block block, long skippedRound, List<Vertex> parents, List<BlockKey> missingParents) {
     int parentIndex = 0;
     for (int domain = 0; domain < roster.getDomainCount(); domain++) {
       long parentRound = block.getParentRound(domain);
-      if (parentRound > garbageRound) {
+      if (parentRound > skippedRound) {
         Vertex parent = getRound(parentRound).findParent(block, parentIndex, domain);
         if (parent == null) {
           missingParents.add(block.getParentKey(domain, parentIndex));
@@ -167,11 +179,23 @@ public final class Dag {
     }
   }
 
+  /**
+   * Releases the tallies of the available blocks of {@code round} that are at or below {@code
+   * tipRounds}, by domain. No later decision may depend on that round.
+   */
+  public void releaseTallies(long round, long[] tipRounds) {
+    for (Vertex vertex : getRound(round).getVertices()) {
+      if (vertex.available && round <= tipRounds[vertex.getDomain()]) {
+        vertex.releaseTallies();
+      }
+    }
+  }
+
   /** Discards the rounds up to {@code lastRound}, but none above the garbage round. */
   public void pruneRounds(long lastRound) {
     for (; prunedRound < Math.min(lastRound, garbageRound); prunedRound++) {
       for (Vertex vertex : rounds.removeFirst().getVertices()) {
-        vertex.parents.clear();
+        vertex.parents = List.of();
         vertex.block.releaseEncoding(arena);
         retainedBytes -= vertex.block.getEncodedBytes();
       }

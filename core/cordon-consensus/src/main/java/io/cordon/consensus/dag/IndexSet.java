@@ -9,11 +9,17 @@ import java.util.Arrays;
 public final class IndexSet {
   private static final long[] NO_WORDS = {};
 
+  /** Replaces a set that is no longer read. It stays empty. */
+  static final IndexSet RELEASED = new IndexSet();
+
   private long firstWord;
   private long[] moreWords = NO_WORDS;
 
   /** Adds {@code index} and returns whether it was absent. */
   public boolean add(int index) {
+    if (this == RELEASED) {
+      return false;
+    }
     boolean absent = !contains(index);
     if (index < Long.SIZE) {
       firstWord |= 1L << index;

@@ -3,6 +3,7 @@ package io.cordon.consensus.dag;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A block in the {@link Dag}, with the tallies that the commit rule reads.
@@ -11,24 +12,32 @@ import java.util.List;
  * positions tell conflicting blocks apart, which sets of domains cannot.
  */
 public final class Vertex {
+  /**
+   * The fetches of one block from this host.
+   *
+   * @param requesterDomains the domains that have fetched it, or tried to
+   * @param exemptedDomains the domains that have received it without a charge
+   */
+  public record Requests(IndexSet requesterDomains, IndexSet exemptedDomains) {}
+
   public final Block block;
   public final int position;
 
-  /** The parents above the garbage round. The list is cleared when the vertex is pruned. */
-  public final List<Vertex> parents;
+  /** The parents above the garbage round, until {@link #releaseTallies}. */
+  public List<Vertex> parents;
 
   /** Positions of the parents in the previous round; there is at most one for each domain. */
-  public final IndexSet parentPositions = new IndexSet();
+  public IndexSet parentPositions = new IndexSet();
 
   /** The vertices of the next round that reference this one, and their domains. */
-  final IndexSet votePositions = new IndexSet();
+  IndexSet votePositions = new IndexSet();
 
-  public final IndexSet voteDomains = new IndexSet();
+  public IndexSet voteDomains = new IndexSet();
 
   /** The vertices two rounds later that reference Q votes for this one, and their domains. */
-  public final IndexSet certificatePositions = new IndexSet();
+  public IndexSet certificatePositions = new IndexSet();
 
-  public final IndexSet certificateDomains = new IndexSet();
+  public IndexSet certificateDomains = new IndexSet();
 
   /**
    * A correct domain has referenced this block, or Q domains have confirmed that they hold it. The
@@ -37,15 +46,10 @@ public final class Vertex {
    */
   public boolean available;
 
-  /** The other domains that have confirmed that they hold this block. */
-  public final IndexSet holderDomains = new IndexSet();
+  /** The other domains that have confirmed that they hold this block, while it is unavailable. */
+  public IndexSet holderDomains = new IndexSet();
 
-  /** The domains that have fetched this block from this host, or tried to. */
-  public final IndexSet requesterDomains = new IndexSet();
-
-  /** The domains that have received it without a charge. */
-  public final IndexSet exemptedDomains = new IndexSet();
-
+  private @Nullable Requests requests;
   private final long round;
   private final int domain;
 
@@ -72,6 +76,33 @@ public final class Vertex {
         }
       }
     }
+  }
+
+  /**
+   * Frees what only decisions and the selection of parents read. The block must be available and at
+   * or below its domain's committed tip, so neither a budget nor a commit follows its parents. A
+   * collection would otherwise copy these objects for every retained block; see
+   * journal/constant-log.md.
+   */
+  void releaseTallies() {
+    parents = List.of();
+    parentPositions = IndexSet.RELEASED;
+    votePositions = IndexSet.RELEASED;
+    voteDomains = IndexSet.RELEASED;
+    certificatePositions = IndexSet.RELEASED;
+    certificateDomains = IndexSet.RELEASED;
+    holderDomains = IndexSet.RELEASED;
+  }
+
+  boolean isReleased() {
+    return parentPositions == IndexSet.RELEASED;
+  }
+
+  public Requests getRequests() {
+    if (requests == null) {
+      requests = new Requests(new IndexSet(), new IndexSet());
+    }
+    return requests;
   }
 
   public long getRound() {

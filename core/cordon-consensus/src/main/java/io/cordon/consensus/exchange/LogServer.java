@@ -135,9 +135,8 @@ public final class LogServer {
       }
       blocks.add(vertex.block);
       byteCount += vertex.block.getEncodedBytes();
-      for (Vertex parent : vertex.parents) {
-        if (parent.getRound() > dag.getPrunedRound()
-            && parent.getRound() > request.getLatestRounds(parent.getDomain())
+      for (Vertex parent : dag.listParents(vertex)) {
+        if (parent.getRound() > request.getLatestRounds(parent.getDomain())
             && queuedKeys.add(parent.block.getKey())) {
           queue.add(parent);
         }
@@ -157,9 +156,10 @@ public final class LogServer {
    */
   private boolean isWidelyMissed(Vertex vertex, int host) {
     Roster roster = log.getChain().getRoster();
-    vertex.requesterDomains.add(roster.getDomainOf(host));
-    return vertex.requesterDomains.getSize() > roster.getMaxFaulty()
-        && vertex.exemptedDomains.add(roster.getDomainOf(host));
+    Vertex.Requests requests = vertex.getRequests();
+    requests.requesterDomains().add(roster.getDomainOf(host));
+    return requests.requesterDomains().getSize() > roster.getMaxFaulty()
+        && requests.exemptedDomains().add(roster.getDomainOf(host));
   }
 
   /** Confirms the blocks that are in the DAG, and therefore have all their ancestors. */
@@ -254,7 +254,7 @@ public final class LogServer {
             Math.max(request.getGarbageRound(), dag.getPrunedRound()),
             Committer.computeGarbageRound(round - 1));
     for (int index = 0; index < vertices.size(); index++) {
-      for (Vertex parent : vertices.get(index).parents) {
+      for (Vertex parent : dag.listParents(vertices.get(index))) {
         if (parent.getRound() > Math.max(garbageRound, request.getLatestRounds(parent.getDomain()))
             && listedKeys.add(parent.block.getKey())) {
           vertices.add(parent);

@@ -6,12 +6,12 @@ import io.cordon.cluster.state.AcceptedRecord;
 import io.cordon.cluster.state.ReplicaIds;
 import io.cordon.consensus.Commit;
 import io.cordon.evidence.BlockRecords;
+import io.cordon.protocol.EncodingArena;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.RecordQuery;
-import io.cordon.protocol.proto.SignedBlockHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's copies of the blocks whose reports and joins evidence may need. It is in memory only:
@@ -29,33 +30,74 @@ import java.util.stream.Stream;
 public final class RecordArchive {
   static final int MAX_REPLY_RECORDS = 8;
 
+  /** A record that is still current at this sweep belongs to an idle or blocked shard. */
+  private static final int DETACHING_SWEEP = 2;
+
+  /** A block that one or more entries quote. */
+  private final class QuotedBlock {
+    private EncodingArena.@Nullable Entry encoding;
+    private ByteString detachedEncoding = ByteString.EMPTY;
+    private int entryCount;
+
+    QuotedBlock(Commit.Block block) {
+      encoding =
+          arena.addMessage(
+              BlockRecord.newBuilder()
+                  .setBlock(block.signedHeader())
+                  .setContent(block.content())
+                  .build());
+    }
+
+    ByteString getEncoding() {
+      return encoding == null ? detachedEncoding : encoding.copyEncoding();
+    }
+
+    /** A block that is kept for long would prevent the reuse of its array in the arena. */
+    void detachEncoding() {
+      detachedEncoding = getEncoding();
+      releaseEncoding();
+    }
+
+    void releaseEntry() {
+      if (--entryCount == 0) {
+        releaseEncoding();
+      }
+    }
+
+    private void releaseEncoding() {
+      if (encoding != null) {
+        arena.releaseEntry(encoding);
+        encoding = null;
+      }
+    }
+  }
+
   /** The report or join stays encoded, because the collector copies thousands of them a second. */
   private static final class Entry {
     private final byte[] statement;
-    private final SignedBlockHeader blockHeader;
-    private final ByteString blockContent;
+    final QuotedBlock block;
     final long replicaId;
     final long height;
     long expiryMs = Long.MAX_VALUE;
+    int sweepCount;
     boolean replaced;
 
-    Entry(BlockRecord statement, Commit.Block block) {
+    Entry(BlockRecord statement, QuotedBlock block) {
       this.replicaId = BlockRecords.getReplicaId(statement);
       this.height = BlockRecords.getStatedCheckpoint(statement).getHeight();
       this.statement = statement.toByteArray();
-      this.blockHeader = block.signedHeader();
-      this.blockContent = block.content();
+      this.block = block;
+      block.entryCount++;
     }
 
     BlockRecord decodeRecord() {
-      return Messages.parseTrusted(BlockRecord.parser(), ByteString.copyFrom(statement)).toBuilder()
-          .setBlock(blockHeader)
-          .setContent(blockContent)
-          .build();
+      return Messages.parseTrusted(
+          BlockRecord.parser(), ByteString.copyFrom(statement).concat(block.getEncoding()));
     }
   }
 
   private final int domain;
+  private final EncodingArena arena = new EncodingArena();
 
   /** By shard, replica id and height. Records of one block share its content. */
   private final Map<Integer, TreeMap<Long, TreeMap<Long, Entry>>> entries = new HashMap<>();
@@ -71,8 +113,12 @@ public final class RecordArchive {
   }
 
   public void addRecords(Commit commit, List<AcceptedRecord> records) {
+    Map<Integer, QuotedBlock> blocksByIndex = new HashMap<>();
     for (AcceptedRecord accepted : records) {
-      Entry entry = new Entry(accepted.record(), commit.blocks().get(accepted.blockIndex()));
+      QuotedBlock block =
+          blocksByIndex.computeIfAbsent(
+              accepted.blockIndex(), index -> new QuotedBlock(commit.blocks().get(index)));
+      Entry entry = new Entry(accepted.record(), block);
       currentEntries.add(entry);
       if (getReplicas(ReplicaIds.getShard(entry.replicaId))
               .computeIfAbsent(entry.replicaId, _ -> new TreeMap<>())
@@ -92,10 +138,12 @@ public final class RecordArchive {
     currentEntries.clear();
     for (Entry entry : sweptEntries) {
       if (entry.replaced) {
-        continue;
-      }
-      if (stateMachine.isCurrentRecord(entry.replicaId, entry.height)) {
+        removeEntry(entry);
+      } else if (stateMachine.isCurrentRecord(entry.replicaId, entry.height)) {
         currentEntries.add(entry);
+        if (++entry.sweepCount == DETACHING_SWEEP) {
+          entry.block.detachEncoding();
+        }
       } else if (stateMachine.hasReplicaIn(ReplicaIds.getShard(entry.replicaId), domain)) {
         entry.expiryMs = nowMs + Limits.AUDIT_WINDOW_MS;
         auditedEntries.add(entry);
@@ -109,6 +157,7 @@ public final class RecordArchive {
   }
 
   private void removeEntry(Entry entry) {
+    entry.block.releaseEntry();
     getReplicas(ReplicaIds.getShard(entry.replicaId))
         .computeIfPresent(
             entry.replicaId,
