@@ -108,6 +108,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return IoLoop.getMonotonicTimeMs() - establishedAtMs;
   }
 
+  /** Returns whether input waits for the scheduler. */
+  boolean hasPendingInput() {
+    return taskPending;
+  }
+
+  /** Closes with a reset, so that the kernel delivers no buffered data afterwards. */
+  void abort() {
+    if (socket.isActive()) {
+      socket.config().setSoLinger(0);
+    }
+    close();
+  }
+
   OutboundQueue getOutboundQueue() {
     return outbound;
   }
@@ -324,8 +337,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       case SEND_KEEP_ALIVE -> sendKeepAlive();
       case CLOSE -> {
         LOG.atInfo().addKeyValue("address", socket.remoteAddress()).log("connection stalled");
-        socket.config().setSoLinger(0);
-        close();
+        abort();
       }
     }
     if (keepAlives.needsCheck() || taskPending) {

@@ -7,6 +7,7 @@ import io.cordon.protocol.runtime.TrafficClass;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class HandshakeAdmission {
   private final InboundPriorities priorities;
   private final int localDomain;
   private final HostTransport.Receiver receiver;
+  private final IntPredicate hasControlConnection;
   private final Quota strangerQuota =
       new Quota(TOKENS_PER_CONNECTION, STRANGER_BURST * TOKENS_PER_CONNECTION);
 
@@ -43,11 +45,13 @@ final class HandshakeAdmission {
       HostScheduler scheduler,
       InboundPriorities priorities,
       int localDomain,
-      HostTransport.Receiver receiver) {
+      HostTransport.Receiver receiver,
+      IntPredicate hasControlConnection) {
     this.scheduler = scheduler;
     this.priorities = priorities;
     this.localDomain = localDomain;
     this.receiver = receiver;
+    this.hasControlConnection = hasControlConnection;
   }
 
   /** Returns null if the socket has to wait. */
@@ -65,8 +69,11 @@ final class HandshakeAdmission {
       }
     }
     for (int host : hosts) {
-      if (receiver.isNeededPeer(host)) {
-        return createPermit(TrafficClass.REPAIR, roster.getDomainOf(host), () -> {});
+      // A needed host of a restricted domain gets only its control connection without the quota.
+      int domain = roster.getDomainOf(host);
+      if (!(scheduler.isRestricted(domain) && hasControlConnection.test(host))
+          && receiver.isNeededPeer(host)) {
+        return createPermit(TrafficClass.REPAIR, domain, () -> {});
       }
     }
     for (int host : hosts) {
@@ -77,7 +84,8 @@ final class HandshakeAdmission {
     return null;
   }
 
-  private @Nullable Permit tryAdmitStranger(Roster roster, int host) {
+  /** Returns null if the domain of {@code host} has no quota for a stranger's connection. */
+  @Nullable Permit tryAdmitStranger(Roster roster, int host) {
     long nowMs = IoLoop.getMonotonicTimeMs();
     if (!strangerQuota.tryAcquire(roster, host, TOKENS_PER_CONNECTION, nowMs)) {
       return null;

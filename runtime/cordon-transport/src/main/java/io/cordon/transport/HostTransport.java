@@ -67,6 +67,8 @@ public final class HostTransport implements Network {
       InetSocketAddress listenAddress,
       int maxClientConnections) {}
 
+  private static final long FLOOD_CHECK_INTERVAL_MS = 500;
+
   private record Key(int index, ConnectionKind kind) {}
 
   private final IoLoop loop;
@@ -81,9 +83,11 @@ public final class HostTransport implements Network {
   private final ClientConnections clients;
   private final Acceptor acceptor;
   private final Map<Key, Link> linksByHost = new HashMap<>();
+  private final Map<Key, InboundPriorities.PeerScheduler> schedulersByHost = new HashMap<>();
   private final Map<Key, ConnectionLimits> limitsByDomain = new HashMap<>();
   private final long descriptorLimit = DescriptorLimits.readProcessLimit();
   private Roster roster;
+  private boolean floodCheckScheduled;
 
   /** Binds the listen address. No connection is accepted before {@link #startAccepting}. */
   public HostTransport(
@@ -100,7 +104,9 @@ public final class HostTransport implements Network {
     scheduler =
         new HostScheduler(loop.createSchedulerDriver(), metrics, roster.getActiveDomains().size());
     priorities = new InboundPriorities(scheduler, options, receiver, roster);
-    handshakes = new HandshakeAdmission(scheduler, priorities, options.domain(), receiver);
+    handshakes =
+        new HandshakeAdmission(
+            scheduler, priorities, options.domain(), receiver, this::hasControlConnection);
     HostCertificate certificate =
         HostCertificate.generateCertificate(options.host(), options.signer());
     resolver = new NameResolver(loop, InetAddress::getAllByName);
@@ -155,6 +161,8 @@ public final class HostTransport implements Network {
           .addKeyValue("channel", channel)
           .addKeyValue("bytes", message.size())
           .log("message violates its channel's limits");
+    } else if (!mayReach(host, ConnectionKind.getKindOf(channel))) {
+      counters.droppedMessages().accept(1);
     } else {
       scheduler.recordSend(message.size());
       getLink(host, ConnectionKind.getKindOf(channel)).sendMessage(channel, message);
@@ -181,6 +189,9 @@ public final class HostTransport implements Network {
   @Override
   public void setRestricted(int domain, boolean restricted) {
     scheduler.setRestricted(domain, restricted);
+    if (restricted && !floodCheckScheduled) {
+      closeFloodingLinks();
+    }
   }
 
   @Override
@@ -196,6 +207,38 @@ public final class HostTransport implements Network {
     priorities.setRoster(roster);
     prefetchAddresses();
     applyDescriptorLimit();
+  }
+
+  /**
+   * Every packet costs the kernel time, even if it is never read. So of a restricted domain's
+   * flooding connections, only the control connections of needed peers stay open.
+   */
+  private void closeFloodingLinks() {
+    schedulersByHost.forEach(
+        (key, peerScheduler) -> {
+          if (peerScheduler.isFlooding()
+              && (key.kind() == ConnectionKind.BULK || !receiver.isNeededPeer(key.index()))
+              && linksByHost.get(key) instanceof Link link) {
+            link.abortBackloggedConnections();
+          }
+        });
+    floodCheckScheduled = roster.getActiveDomains().stream().anyMatch(scheduler::isRestricted);
+    if (floodCheckScheduled) {
+      loop.schedule(FLOOD_CHECK_INTERVAL_MS, this::closeFloodingLinks);
+    }
+  }
+
+  /** A dial to a stranger of a restricted domain needs that domain's quota, like its own dials. */
+  private boolean mayReach(int host, ConnectionKind kind) {
+    return !scheduler.isRestricted(roster.getDomainOf(host))
+        || !getLink(host, kind).needsDial()
+        || receiver.isNeededPeer(host)
+        || handshakes.tryAdmitStranger(roster, host) != null;
+  }
+
+  private boolean hasControlConnection(int host) {
+    return linksByHost.get(new Key(host, ConnectionKind.CONTROL)) instanceof Link link
+        && link.isConnected();
   }
 
   private Optional<String> findDescriptorShortage() {
@@ -256,7 +299,7 @@ public final class HostTransport implements Network {
         roster.getHost(host),
         key.kind(),
         limits,
-        priorities.createPeerScheduler(host),
+        schedulersByHost.computeIfAbsent(key, _ -> priorities.createPeerScheduler(host)),
         /* preferDialed= */ options.host() < host,
         new Link.Listener() {
           @Override

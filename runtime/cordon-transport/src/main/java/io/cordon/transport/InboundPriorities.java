@@ -1,6 +1,7 @@
 package io.cordon.transport;
 
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.HostScheduler;
 import io.cordon.protocol.runtime.TrafficClass;
 import java.net.Inet6Address;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the input of peers and clients its class and source in the scheduler. */
 final class InboundPriorities {
@@ -75,17 +77,8 @@ final class InboundPriorities {
         : AddressGroups.getHostGroupId(hosts.getFirst());
   }
 
-  InboundScheduler createPeerScheduler(int host) {
-    int domain = roster.getDomainOf(host);
-    if (domain == options.domain()) {
-      // Hosts take turns, so that one host's backlog does not delay another's heartbeats.
-      return (_, task) -> submitTask(TrafficClass.OWN_DOMAIN, host, task);
-    }
-    return (channel, task) ->
-        submitTask(
-            channel == null ? TrafficClass.UNSOLICITED : receiver.classifyTraffic(host, channel),
-            domain,
-            task);
+  PeerScheduler createPeerScheduler(int host) {
+    return new PeerScheduler(host);
   }
 
   InboundScheduler createClientScheduler(long addressGroupId) {
@@ -94,5 +87,38 @@ final class InboundPriorities {
 
   private void submitTask(TrafficClass trafficClass, long source, LongSupplier task) {
     scheduler.submitTask(trafficClass, source, () -> scheduler.addCost(task.getAsLong()));
+  }
+
+  /** Schedules the input of one link. */
+  final class PeerScheduler implements InboundScheduler {
+    private final int host;
+    private final int domain;
+    private TrafficClass lastClass = TrafficClass.OWN_DOMAIN;
+
+    private PeerScheduler(int host) {
+      this.host = host;
+      domain = roster.getDomainOf(host);
+    }
+
+    @Override
+    public void submitTask(@Nullable Channel channel, LongSupplier task) {
+      if (domain == options.domain()) {
+        // Hosts take turns, so that one host's backlog does not delay another's heartbeats.
+        InboundPriorities.this.submitTask(TrafficClass.OWN_DOMAIN, host, task);
+      } else {
+        lastClass =
+            channel == null ? TrafficClass.UNSOLICITED : receiver.classifyTraffic(host, channel);
+        InboundPriorities.this.submitTask(lastClass, domain, task);
+      }
+    }
+
+    /**
+     * Returns whether the last input is unsolicited, and beyond a restricted domain's allowance.
+     */
+    boolean isFlooding() {
+      return lastClass == TrafficClass.UNSOLICITED
+          && scheduler.isRestricted(domain)
+          && scheduler.hasExcessBacklog(domain);
+    }
   }
 }

@@ -92,6 +92,10 @@ final class Link implements Dialer.Callback, Connection.Listener {
     return getConnection() != null;
   }
 
+  boolean needsDial() {
+    return !isConnected() && !dialing;
+  }
+
   /** Returns false if the message was dropped. */
   boolean sendMessage(Channel channel, ByteString message) {
     Connection connection = getConnection();
@@ -114,7 +118,7 @@ final class Link implements Dialer.Callback, Connection.Listener {
 
   /** Dials once, without a message, unless a connection exists or a dial is under way. */
   void prepareConnection() {
-    if (!isConnected() && !dialing) {
+    if (needsDial()) {
       dialing = true;
       lastDial = context.dialer().dialHost(endpoint, kind, this);
     }
@@ -132,6 +136,16 @@ final class Link implements Dialer.Callback, Connection.Listener {
       dialed.close();
     }
     accepted = openConnection(socket);
+  }
+
+  /** Aborts the connections whose input waits for the scheduler. The link stays usable. */
+  void abortBackloggedConnections() {
+    if (dialed != null && dialed.hasPendingInput()) {
+      dialed.abort();
+    }
+    if (accepted != null && accepted.hasPendingInput()) {
+      accepted.abort();
+    }
   }
 
   void close() {

@@ -13,6 +13,7 @@ import io.cordon.transport.TestNetwork.TestHost;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +84,51 @@ class StrangersTest {
 
     assertThat(takeNext(receiver.inbox).host()).isEqualTo(9);
     assertThat(sender.getMetric("failed_dials")).isZero();
+  }
+
+  @Test
+  void aRestrictedDomainKeepsOnlyTheControlConnectionOfANeededPeer() throws Exception {
+    receiver.unexpectedHosts.remove(6);
+    receiver.unsolicitedChannels.addAll(List.of(Channel.CONSENSUS, Channel.EVIDENCE));
+    TestHost stranger = network.startHost(5);
+    TestHost needed = network.startHost(6);
+    sendMessages(stranger, Channel.CONSENSUS);
+    sendMessages(needed, Channel.CONSENSUS);
+    sendMessages(needed, Channel.EVIDENCE);
+    waitUntil(() -> receiver.getMetric("connected_links") == 3);
+
+    receiver.runOnLoop(() -> receiver.transport.setRestricted(1, true));
+
+    waitUntil(() -> receiver.getMetric("connected_links") == 1);
+    waitUntil(() -> stranger.getMetric("connected_links") == 0);
+    waitUntil(() -> needed.getMetric("connected_links") == 1);
+    // At most one of these dials gets the quota, and then loses its connection again.
+    waitUntil(
+        () -> {
+          sendMessages(stranger, Channel.CONSENSUS);
+          sendMessages(needed, Channel.EVIDENCE);
+          return receiver.getMetric("waiting_strangers") == 2;
+        });
+    assertThat(receiver.getMetric("connected_links")).isEqualTo(1);
+  }
+
+  @Test
+  void aRestrictedDomainBeyondItsQuotaIsDialedOnlyAtItsNeededHosts() throws Exception {
+    exhaustRestrictedDomain();
+    receiver.unexpectedHosts.remove(9);
+    TestHost needed = network.startHost(9);
+
+    receiver.send(8, Channel.EVIDENCE, MESSAGE);
+    assertThat(receiver.getMetric("dropped_messages")).isEqualTo(1);
+    receiver.send(9, Channel.EVIDENCE, MESSAGE);
+
+    assertThat(takeNext(needed.inbox).host()).isZero();
+    assertThat(receiver.getMetric("failed_dials")).isZero();
+  }
+
+  private static void sendMessages(TestHost sender, Channel channel) {
+    sender.runOnLoop(
+        () -> IntStream.range(0, 5_000).forEach(_ -> sender.transport.send(0, channel, MESSAGE)));
   }
 
   /** Opens 50 sockets from host 5, of which the first takes the quota for 16 s. */

@@ -115,6 +115,7 @@ final class TestNetwork implements AutoCloseable {
   final class TestHost implements HostTransport.Receiver, Metrics, AutoCloseable {
     final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
     final Set<Integer> unexpectedHosts = ConcurrentHashMap.newKeySet();
+    final Set<Channel> unsolicitedChannels = ConcurrentHashMap.newKeySet();
     final IoLoop loop = new IoLoop("test-host");
     final HostTransport transport;
     volatile BiConsumer<ClientConnection, ByteString> clientHandler = ClientConnection::send;
@@ -163,7 +164,7 @@ final class TestNetwork implements AutoCloseable {
 
     @Override
     public TrafficClass classifyTraffic(int host, Channel channel) {
-      return unexpectedHosts.contains(host)
+      return unexpectedHosts.contains(host) || unsolicitedChannels.contains(channel)
           ? TrafficClass.UNSOLICITED
           : TrafficClass.getExpectedClass(channel);
     }
