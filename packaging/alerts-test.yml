@@ -99,3 +99,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Log time is unconfirmed, so every object refuses requests."}
+  - name: a suspect is named by f + 1 domains, and not by one with many series
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cordon",domain="a",instance="a"}', values: 1 1}
+      - {series: 'up{job="cordon",domain="b",instance="b"}', values: 1 1}
+      - {series: 'up{job="cordon",domain="c",instance="c"}', values: 1 1}
+      - {series: 'up{job="cordon",domain="d",instance="d"}', values: 1 1}
+      - {series: 'cordon_suspected_domain{domain="d",instance="d",subject="a",cause="flooding",x="1"}', values: 9 9}
+      - {series: 'cordon_suspected_domain{domain="d",instance="d",subject="a",cause="flooding",x="2"}', values: 9 9}
+      - {series: 'cordon_suspected_domain{domain="a",instance="a",subject="d",cause="flooding"}', values: 1 1}
+      - {series: 'cordon_suspected_domain{domain="b",instance="b",subject="d",cause="flooding"}', values: 1 1}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CordonDomainSuspected
+        exp_alerts:
+          - exp_labels: {severity: critical, subject: d, cause: flooding}
+            exp_annotations: {summary: Domain d is suspected of flooding.}

@@ -55,6 +55,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} hosts are in purgatory."}
+      # These series exist only while they hold. Each rule needs the word of f + 1 domains.
+      - alert: CordonDomainSuspected
+        expr: >-
+          3 * count by (subject, cause) (max by (domain, subject, cause) (cordon_suspected_domain))
+          >= scalar(count(max by (domain) (up{job="cordon"})))
+        labels: {severity: critical}
+        annotations: {summary: "Domain {{ $labels.subject }} is suspected of {{ $labels.cause }}."}
+      - alert: CordonDomainSanctioned
+        expr: >-
+          3 * count by (subject, sanction) (max by (domain, subject, sanction) (cordon_sanctioned_domain))
+          >= scalar(count(max by (domain) (up{job="cordon"})))
+        labels: {severity: info}
+        annotations: {summary: "Domain {{ $labels.subject }} is under {{ $labels.sanction }}."}
   - name: cordon-host
     rules:
       - alert: CordonManagerDown

@@ -3,6 +3,7 @@ package io.cordon.cluster;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.attribution.Attribution;
 import io.cordon.cluster.checkpoint.Checkpoints;
 import io.cordon.cluster.checkpoint.LostBatches;
 import io.cordon.cluster.operator.ChangeContext;
@@ -108,6 +109,7 @@ public final class ClusterStateMachine {
   private final VersionActivation activation;
   private final DeferredVotes deferredVotes;
   private final SplitQueue splitQueue;
+  private final Attribution attribution;
 
   /** Creates the state at commit 0. The genesis must satisfy {@link GenesisValidator}. */
   public ClusterStateMachine(ClusterIdentity cluster) {
@@ -143,6 +145,7 @@ public final class ClusterStateMachine {
     activation = new VersionActivation(state);
     deferredVotes = new DeferredVotes(state, ordering::collectVotes);
     splitQueue = new SplitQueue(state, viewChanges, ordering, checkpoints);
+    attribution = new Attribution(state);
   }
 
   /** Continues from the {@link ClusterSnapshot#state} of this host or of a certified commit. */
@@ -212,6 +215,7 @@ public final class ClusterStateMachine {
     if (sweepDue) {
       state.groups.forEach(ordering::checkpointIdleShard);
     }
+    attribution.finishCommit();
     return finishCommit(changes);
   }
 
@@ -387,6 +391,7 @@ public final class ClusterStateMachine {
     payload
         .getClockAheadReportsList()
         .forEach(ahead -> timeConfirmation.applyReport(domain, ahead));
+    payload.getAbuseReportsList().forEach(report -> attribution.applyReport(domain, report));
     for (Corroboration corroboration : payload.getCorroborationsList()) {
       if (corroboration.hasWrongRoot()) {
         checkpoints.applyRefutation(domain, corroboration.getWrongRoot());

@@ -41,6 +41,12 @@ final class AccusingDomain {
   long penaltyMs;
 
   boolean isWakeUpScheduled;
+
+  /** The sender of the last invalid evidence, its time, and the time of the one before it. */
+  int invalidEvidenceHost = -1;
+
+  long lastInvalidMs = Long.MIN_VALUE;
+  long previousInvalidMs = Long.MIN_VALUE;
   private long timeoutPauseMs;
 
   AccusingDomain(int domain) {
@@ -48,6 +54,11 @@ final class AccusingDomain {
   }
 
   void endTurn(long nowMs, long pauseMs, boolean isHostile) {
+    if (isHostile && currentTurn != null) {
+      invalidEvidenceHost = currentTurn.host;
+      previousInvalidMs = lastInvalidMs;
+      lastInvalidMs = nowMs;
+    }
     currentTurn = null;
     eligibleAtMs = nowMs + pauseMs;
     if (isHostile) {
@@ -63,6 +74,13 @@ final class AccusingDomain {
   long recordTimeout() {
     timeoutPauseMs = Math.clamp(2 * timeoutPauseMs, MIN_TIMEOUT_PAUSE_MS, MAX_TIMEOUT_PAUSE_MS);
     return timeoutPauseMs;
+  }
+
+  /** Returns whether invalid evidence has arrived twice, as often as the penalty allows. */
+  boolean repeatsInvalidEvidence(long nowMs) {
+    long maxGapMs = MAX_PENALTY_MS + MAX_PENALTY_MS / 5;
+    return lastInvalidMs >= nowMs - penaltyMs - MAX_PENALTY_MS / 5
+        && previousInvalidMs >= lastInvalidMs - maxGapMs;
   }
 
   /** Returns the size of the evidence that waits for verification, or -1 if none does. */

@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.HostContext;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,6 +82,11 @@ public final class EvidenceRelay {
   /** Returns whether this host is relaying evidence for the exclusion of {@code domain}. */
   public boolean isAccusing(int domain) {
     return accuser.isAccusing(domain);
+  }
+
+  /** Returns the domains that keep delivering evidence that no correct accuser sends. */
+  public List<Integer> listForgingDomains() {
+    return queue.listForgingDomains();
   }
 
   /** Returns whether this host is relaying evidence against a checkpoint of {@code shard}. */

@@ -129,6 +129,14 @@ final class VerificationQueue {
     }
   }
 
+  List<Integer> listForgingDomains() {
+    return sources.values().stream()
+        .filter(source -> context.getRoster().isActiveHost(source.invalidEvidenceHost))
+        .filter(source -> source.repeatsInvalidEvidence(context.getNowMs()))
+        .map(source -> source.domain)
+        .toList();
+  }
+
   private @Nullable AccusingDomain findAwaitingSource(int host) {
     AccusingDomain source = sources.get(context.getRoster().getDomainOf(host));
     AccusingDomain.Turn turn = source == null ? null : source.currentTurn;

@@ -5,7 +5,6 @@ import io.cordon.protocol.Endorsements;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.ProtocolFeature;
-import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Group;
@@ -52,13 +51,7 @@ final class ClusterGauges {
         "purgatory_hosts",
         "Hosts in purgatory.",
         () -> clusterState.getGlobalState().getPurgatoryCount());
-    metrics.registerGauge(
-        "quarantined_hosts",
-        "Hosts that a quarantine covers.",
-        () ->
-            Quarantines.findHosts(
-                    clusterState.getRoster(), clusterState.getGlobalState().getQuarantinesList())
-                .cardinality());
+    SecurityGauges.registerGauges(metrics, clusterState);
     metrics.registerGauge(
         "degraded_objects",
         "Objects with fewer members than configured.",

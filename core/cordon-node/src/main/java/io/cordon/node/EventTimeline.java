@@ -3,8 +3,10 @@ package io.cordon.node;
 import io.cordon.node.ClusterOverview.Event;
 import io.cordon.node.ClusterOverview.EventKind;
 import io.cordon.node.ClusterOverview.Recovery;
+import io.cordon.protocol.Abuses;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.PendingSplits;
+import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.ClusterUpdate;
@@ -136,6 +138,7 @@ final class EventTimeline {
     BitSet previousPurgatory = getPurgatoryHosts(previous);
     addPurgatoryEvents(previousPurgatory);
     addDifference(EventKind.PURGATORY_LEFT, previousPurgatory, purgatory, this::getHostName);
+    addSecurityEvents(previous);
     BitSet draining = createSet(globalState.getDrainingHostsList());
     BitSet previousDraining = createSet(previous.getDrainingHostsList());
     addDifference(EventKind.DRAIN_STARTED, draining, previousDraining, this::getHostName);
@@ -149,6 +152,21 @@ final class EventTimeline {
       addEvent(
           EventKind.OPERATOR_CHANGE, List.of(Long.toString(globalState.getOperatorSequence() - 1)));
     }
+  }
+
+  private void addSecurityEvents(GlobalState previous) {
+    BitSet hosts = Quarantines.findHosts(roster, globalState.getQuarantinesList());
+    BitSet previousHosts = Quarantines.findHosts(roster, previous.getQuarantinesList());
+    addDifference(EventKind.QUARANTINE_STARTED, hosts, previousHosts, this::getHostName);
+    addDifference(EventKind.QUARANTINE_ENDED, previousHosts, hosts, this::getHostName);
+    List<String> current = Abuses.describeSuspicions(roster, globalState);
+    List<String> earlier = Abuses.describeSuspicions(roster, previous);
+    addEvent(
+        EventKind.SUSPICION_STARTED,
+        current.stream().filter(text -> !earlier.contains(text)).toList());
+    addEvent(
+        EventKind.SUSPICION_ENDED,
+        earlier.stream().filter(text -> !current.contains(text)).toList());
   }
 
   /** A host that has missed commits learns of a purgatory after its start. */

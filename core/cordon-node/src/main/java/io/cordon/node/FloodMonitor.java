@@ -37,6 +37,7 @@ public final class FloodMonitor {
     long durationMs;
     long endMs;
     boolean active;
+    List<Integer> hosts = List.of();
   }
 
   private final HostContext context;
@@ -81,6 +82,11 @@ public final class FloodMonitor {
     return penaltiesByDomain.get(domain) instanceof Penalty penalty ? penalty.count : 0;
   }
 
+  /** Returns the restricted domains that have flooded for longer than any correct burst lasts. */
+  List<Integer> listPersistentDomains() {
+    return listRestrictedDomains().stream().filter(domain -> getPenaltyCount(domain) >= 2).toList();
+  }
+
   /** Counts a message of the known {@code host} as an offence if its role cannot send it. */
   void recordMessage(int host, Channel channel) {
     if ((channel == Channel.CONSENSUS || channel == Channel.CATCH_UP)
@@ -97,6 +103,10 @@ public final class FloodMonitor {
     long nowMs = environment.getMonotonicTimeMs();
     penaltiesByDomain.forEach(
         (domain, penalty) -> {
+          // A domain whose keys are all replaced starts afresh.
+          if (penalty.hosts.stream().noneMatch(roster.get()::isActiveHost)) {
+            penalty.endMs = nowMs - MAX_PENALTY_MS;
+          }
           if (penalty.active && nowMs >= penalty.endMs) {
             penalty.active = false;
             environment.getNetwork().setRestricted(domain, false);
@@ -124,6 +134,7 @@ public final class FloodMonitor {
     if (!penalty.active) {
       penalty.active = true;
       penalty.count++;
+      penalty.hosts = roster.get().getActiveHosts(domain);
       penalty.durationMs = Math.clamp(2 * penalty.durationMs, FIRST_PENALTY_MS, MAX_PENALTY_MS);
       penalty.endMs = nowMs + penalty.durationMs;
       environment.getNetwork().setRestricted(domain, true);

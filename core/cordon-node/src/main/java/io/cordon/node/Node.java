@@ -13,6 +13,7 @@ import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.Abuse;
 import io.cordon.protocol.proto.BlockRecord;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
@@ -163,6 +164,10 @@ public final class Node implements EventHandler {
     clockMonitor.start();
     stallMonitor.start();
     floods.start();
+    new AbuseReporter(clusterState, feed::submitPayload)
+        .addDetector(Abuse.ABUSE_FLOODING, floods::listPersistentDomains)
+        .addDetector(Abuse.ABUSE_INVALID_EVIDENCE, relay::listForgingDomains)
+        .start(context);
   }
 
   @Override

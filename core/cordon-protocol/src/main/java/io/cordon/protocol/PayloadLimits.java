@@ -138,7 +138,11 @@ public final class PayloadLimits {
     if (!ProtocolFeature.LEARNERS.isEnabled(initialProtocolVersion)) {
       PayloadLimits released = new PayloadLimits(genesis, initialProtocolVersion);
       for (PayloadSection section :
-          EnumSet.complementOf(EnumSet.of(PayloadSection.BUNDLES, PayloadSection.BUNDLE_VOTES))) {
+          EnumSet.complementOf(
+              EnumSet.of(
+                  PayloadSection.BUNDLES,
+                  PayloadSection.BUNDLE_VOTES,
+                  PayloadSection.ABUSE_REPORTS))) {
         byteCount +=
             released.getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
       }

@@ -136,6 +136,8 @@ public enum ProtocolFeature {
 
   /** Responders can quarantine hosts, and registrars can enrol and revoke pharmacies. */
   DELEGATES(6),
+  /** The global state lists the domains that misbehave without proof. */
+  ATTRIBUTION(6),
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The metrics of one host. It is thread-safe. Registering a name again continues its counter or
@@ -19,13 +20,16 @@ final class MetricRegistry implements Metrics {
 
   record Histogram(String name, String description, DurationHistogram durations) {}
 
-  record Snapshot(List<Sample> samples, List<Histogram> histograms) {}
+  record LabelSets(String name, String description, List<Map<String, String>> values) {}
+
+  record Snapshot(List<Sample> samples, List<Histogram> histograms, List<LabelSets> labelSets) {}
 
   private record Metric(String description, boolean counter, LongSupplier value) {}
 
   private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
   private final Map<String, Metric> metrics = new ConcurrentHashMap<>();
+  private final Map<String, Supplier<LabelSets>> labelSets = new ConcurrentHashMap<>();
 
   @Override
   public LongConsumer registerCounter(String name, String description) {
@@ -49,6 +53,12 @@ final class MetricRegistry implements Metrics {
     histograms.put(name, new Histogram(name, description, histogram));
   }
 
+  @Override
+  public void registerLabelSets(
+      String name, String description, Supplier<List<Map<String, String>>> values) {
+    labelSets.put(name, () -> new LabelSets(name, description, values.get()));
+  }
+
   /** Reads every metric. Call it on the event loop. */
   Snapshot createSnapshot() {
     List<Sample> samples = new ArrayList<>();
@@ -66,6 +76,7 @@ final class MetricRegistry implements Metrics {
                         live.name(),
                         live.description(),
                         new DurationHistogram().addAll(live.durations())))
-            .toList());
+            .toList(),
+        labelSets.values().stream().map(Supplier::get).toList());
   }
 }

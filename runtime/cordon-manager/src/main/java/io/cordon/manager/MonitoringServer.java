@@ -187,7 +187,7 @@ final class MonitoringServer implements AutoCloseable {
             .formatSnapshot(
                 samples
                     .fetchValue()
-                    .orElse(new MetricRegistry.Snapshot(List.of(NOT_READY), List.of())));
+                    .orElse(new MetricRegistry.Snapshot(List.of(NOT_READY), List.of(), List.of())));
     return new Response(200, PrometheusExporter.CONTENT_TYPE, text);
   }
 

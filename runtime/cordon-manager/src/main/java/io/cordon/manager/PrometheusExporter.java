@@ -3,6 +3,9 @@ package io.cordon.manager;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tag;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -11,7 +14,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -30,6 +35,7 @@ final class PrometheusExporter {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<String, AtomicLong> valuesByName = new HashMap<>();
+  private final Map<String, MultiGauge> gaugesByName = new HashMap<>();
 
   PrometheusExporter() {
     FunctionCounter.builder("process_cpu_seconds", this, _ -> getCpuSeconds())
@@ -55,9 +61,27 @@ final class PrometheusExporter {
     for (MetricRegistry.Sample sample : snapshot.samples()) {
       valuesByName.computeIfAbsent(sample.name(), _ -> registerMeter(sample)).set(sample.value());
     }
+    snapshot.labelSets().forEach(this::updateGauge);
     StringBuilder text = new StringBuilder(registry.scrape());
     snapshot.histograms().forEach(histogram -> appendHistogram(text, histogram));
     return text.toString();
+  }
+
+  private void updateGauge(MetricRegistry.LabelSets labelSets) {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    for (Map<String, String> labels : labelSets.values()) {
+      List<Tag> tags = new ArrayList<>();
+      labels.forEach((key, value) -> tags.add(Tag.of(key, value)));
+      rows.add(MultiGauge.Row.of(Tags.of(tags), () -> 1));
+    }
+    gaugesByName
+        .computeIfAbsent(
+            labelSets.name(),
+            name ->
+                MultiGauge.builder("cordon_" + name)
+                    .description(labelSets.description())
+                    .register(registry))
+        .register(rows);
   }
 
   /** Micrometer cannot export buckets that are counted elsewhere. */

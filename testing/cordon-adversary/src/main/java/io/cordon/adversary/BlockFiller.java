@@ -10,6 +10,8 @@ import io.cordon.protocol.PayloadSection;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.crypto.Digests;
 import io.cordon.protocol.crypto.Purpose;
+import io.cordon.protocol.proto.Abuse;
+import io.cordon.protocol.proto.AbuseReport;
 import io.cordon.protocol.proto.Bundle;
 import io.cordon.protocol.proto.BundleVote;
 import io.cordon.protocol.proto.ChangeFragment;
@@ -154,6 +156,11 @@ final class BlockFiller extends ForwardingLogApplication {
           MemoryReport.newBuilder()
               .setHost(attack.host().host())
               .setCopyLimit(Integer.MAX_VALUE)
+              .build();
+      case ABUSE_REPORTS ->
+          AbuseReport.newBuilder()
+              .setDomain(victim.getDomain())
+              .setAbuse(Abuse.ABUSE_FLOODING)
               .build();
       case CLOCK_REPORTS -> true;
       case CHANGE_FRAGMENTS -> createChangeFragment();

@@ -2,11 +2,14 @@ package io.cordon.adversary;
 
 import com.google.protobuf.ByteString;
 import io.cordon.protocol.crypto.Digests;
+import io.cordon.protocol.proto.Abuse;
 import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
 
-/** Corroborates the exclusion of correct hosts, and offers forged evidence. */
+/**
+ * Corroborates the exclusion of correct hosts, reports them for abuse, and offers forged evidence.
+ */
 final class FalseAccuseBehavior implements Behavior {
   private static final int RECEIVERS_PER_BURST = 8;
 
@@ -49,6 +52,11 @@ final class FalseAccuseBehavior implements Behavior {
               .setEvidenceDigest(attack.drawBytes(Digests.DIGEST_BYTES)));
     }
 
+    for (Corroboration accusation : payload.getCorroborationsList().stream().limit(2).toList()) {
+      int domain = attack.getView().getRoster().getDomainOf(accusation.getAccusedHost());
+      payload.addAbuseReportsBuilder().setDomain(domain).setAbuse(Abuse.ABUSE_FLOODING);
+      payload.addAbuseReportsBuilder().setDomain(domain).setAbuse(Abuse.ABUSE_INVALID_EVIDENCE);
+    }
     attack.countAction("corroborations", payload.getCorroborationsCount());
     attack.submitPayload(payload);
   }

@@ -36,6 +36,7 @@ final class AttackCommand implements Callable<Integer> {
           "view_change",
           "purgatory_change",
           "excluded_domains",
+          "suspected_domains",
           "captured_objects",
           "checkpoint_voided");
 

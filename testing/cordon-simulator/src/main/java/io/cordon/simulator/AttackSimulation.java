@@ -3,11 +3,13 @@ package io.cordon.simulator;
 import io.cordon.adversary.Behaviors;
 import io.cordon.fixtures.Scheduler;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Abuses;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Removal;
+import io.cordon.protocol.proto.SuspectedDomain;
 import io.cordon.protocol.proto.View;
 import io.cordon.simulator.checks.Invariant;
 import io.cordon.simulator.faults.RandomChoices;
@@ -94,6 +96,7 @@ public final class AttackSimulation {
     }
     if (!attack.withFaults()) {
       checkPurgatory();
+      checkSuspicions();
       checkRemovals();
       checkExclusions();
       checkCounters();
@@ -162,6 +165,25 @@ public final class AttackSimulation {
             .filter(domain -> !isHostile(domain))
             .min()
             .orElseThrow());
+  }
+
+  /** Counts the suspected domains, in all and for each abuse. */
+  private void checkSuspicions() {
+    BitSet domains = new BitSet();
+    for (ManagementRecord record : simulation.monitor.getLog().getRecords()) {
+      if (record.getSuspicionChange().getStarted()) {
+        SuspectedDomain suspicion = record.getSuspicionChange().getSuspicion();
+        Invariant.NO_CORRECT_DOMAIN_SUSPECTED.checkCondition(
+            isHostile(suspicion.getDomain()),
+            "domain %d is suspected of %s",
+            suspicion.getDomain(),
+            suspicion.getAbuse());
+        domains.set(suspicion.getDomain());
+        simulation.counts.merge(
+            "suspected." + Abuses.formatAbuse(suspicion.getAbuse()), 1L, Long::sum);
+      }
+    }
+    simulation.counts.put("suspected_domains", (long) domains.cardinality());
   }
 
   private void checkPurgatory() {

@@ -48,6 +48,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one scenario: start, faults, an optional outage, recovery, and reading back the writes. */
 public final class Simulation {
+  /** Earlier seeds keep their schedules. */
+  static final long FIRST_QUARANTINE_SEED = 1_000_001;
+
+  private static final long MEAN_QUARANTINE_GAP_MS = 1_500;
   private static final long POLL_INTERVAL_MS = 250;
   private static final long PROGRESS_TIMEOUT_MS = 60_000;
   private static final long READ_TIMEOUT_MS = 30_000;
@@ -190,6 +194,9 @@ public final class Simulation {
         () -> monitor.getRecoveryChecker().findProblem() == null);
     if (meanSplitGapMs > 0) {
       faults.startSplits(meanSplitGapMs);
+    }
+    if (scenario.seed() >= FIRST_QUARANTINE_SEED && !scenario.isFaultFree()) {
+      faults.startQuarantines(MEAN_QUARANTINE_GAP_MS);
     }
     long compromiseDelayMs = random.nextLong(scenario.faultPhaseMs());
     runForMs(compromiseDelayMs);

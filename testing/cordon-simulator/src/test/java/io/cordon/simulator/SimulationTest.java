@@ -21,6 +21,7 @@ class SimulationTest {
   private static final int FIXED_SEED_COUNT = 120;
   private static final int EXTENDED_SEED_COUNT = 10;
   private static final int SHARD_SEED_COUNT = 30;
+  private static final int QUARANTINE_SEED_COUNT = 12;
 
   @Test
   void fixedSeedsPassAndExerciseEveryFaultKind() {
@@ -52,6 +53,12 @@ class SimulationTest {
   void seedsWithShardsPassAndSplitUnderFaults() {
     assertThat(runSeeds(ShardScenarios.FIRST_SEED, SHARD_SEED_COUNT, FaultKind.BASIC_KINDS))
         .containsPattern("shard_split +[1-9][0-9]");
+  }
+
+  @Test
+  void seedsWithAStolenResponderKeyPass() {
+    assertThat(runSeeds(Simulation.FIRST_QUARANTINE_SEED, QUARANTINE_SEED_COUNT, List.of()))
+        .containsPattern("quarantine_change +[1-9][0-9]");
   }
 
   /** In these seeds, later copies of an empty child store nothing below its settled checkpoint. */

@@ -3,6 +3,7 @@ package io.cordon.cluster.state;
 import static io.cordon.protocol.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import io.cordon.cluster.proto.AbuseRecord;
 import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
@@ -402,6 +403,10 @@ public final class ClusterState {
             .addAllQuarantineSlots(operators.getQuarantineSlotsList())
             .addAllPendingExclusions(listPendingExclusions())
             .setExclusionAlarm(operators.getExclusionAlarm());
+    domains.stream()
+        .flatMap(domain -> domain.getAbusesList().stream())
+        .filter(AbuseRecord::hasSuspicion)
+        .forEach(abuse -> globalState.addSuspectedDomains(abuse.getSuspicion()));
     for (int host = 0; host < hosts.size(); host++) {
       HostRecord.Builder record = hosts.get(host);
       if (record.hasPurgatory()) {

@@ -1,7 +1,10 @@
 package io.cordon.protocol.runtime;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Named measurements. Names are in snake case, without the product prefix or a total suffix. A
@@ -14,6 +17,12 @@ public interface Metrics {
 
   /** Registers a value that is read on the event loop. */
   void registerGauge(String name, String description, LongSupplier value);
+
+  /**
+   * Registers a gauge that is 1 for each of {@code labelSets}, which are read on the event loop.
+   */
+  default void registerLabelSets(
+      String name, String description, Supplier<List<Map<String, String>>> labelSets) {}
 
   /** Registers a histogram that is read on the event loop. Its name ends in {@code _seconds}. */
   default void registerHistogram(String name, String description, DurationHistogram histogram) {}

@@ -1,8 +1,10 @@
 package io.cordon.manager.status;
 
 import io.cordon.node.ClusterOverview;
+import io.cordon.protocol.Abuses;
 import io.cordon.protocol.FrozenShards;
 import io.cordon.protocol.Limits;
+import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Group;
 import io.cordon.protocol.proto.HostStatus;
@@ -163,6 +165,16 @@ final class HealthSummary {
         "Hosts in purgatory: ",
         state.getPurgatoryList().stream().map(PurgatoryEntry::getHost).toList());
     addHostFinding("Draining hosts: ", state.getDrainingHostsList());
+    addHostFinding(
+        "Quarantined hosts: ",
+        Quarantines.findHosts(model.roster, state.getQuarantinesList()).stream().boxed().toList());
+    if (state.getSuspectedDomainsCount() > 0) {
+      addFinding(
+          Severity.DEGRADED,
+          "Suspected domains: "
+              + String.join(", ", Abuses.describeSuspicions(model.roster, state))
+              + ".");
+    }
   }
 
   private void addHostFinding(String prefix, List<Integer> hosts) {

@@ -56,6 +56,7 @@ public final class InvariantMonitor {
   private final ShardHistories histories;
   private final SplitChecker splits;
   private final ManagementChecker management;
+  private final SecurityChecker security;
   private final SignatureChecker signatures;
   private final CopyChecker copies;
   private final OutcomeChecker outcomes;
@@ -95,6 +96,8 @@ public final class InvariantMonitor {
     log.addListener(splits);
     log.addListener(histories);
     log.addListener(management);
+    security = new SecurityChecker(log.getView(), this::isCorrectDomain);
+    log.addListener(security);
     log.addListener(new SettlingChecker(identity, log.getView()));
     cluster.getNetwork().addFilter(this::checkMessage);
     scheduleBoundsCheck();
@@ -122,6 +125,7 @@ public final class InvariantMonitor {
           }
         });
     voteCheckers.put(context.host(), votes);
+    security.observeHost(context.host(), node.getClusterState());
     host.setEventListener(
         new Runnable() {
           long checkedCommitIndex = -1;
@@ -220,6 +224,9 @@ public final class InvariantMonitor {
 
   @SuppressWarnings("ReferenceEquality") // A broadcast sends one instance to many receivers.
   private boolean checkMessage(int sender, int receiver, Channel channel, ByteString message) {
+    if (isCorrectDomain(cluster.getHost(sender).getDomain())) {
+      security.checkMessage(sender, receiver, channel, message);
+    }
     if (!compromisedDomains.isEmpty() && message != lastCheckedMessage) {
       recordProposedBatches(channel, message);
     }

@@ -268,7 +268,8 @@ public final class RecoveryChecker {
   }
 
   private boolean isOutOfPurgatory(int host) {
-    return state.getGlobalState().getPurgatoryList().stream().noneMatch(e -> e.getHost() == host);
+    return !state.isQuarantined(host)
+        && state.getGlobalState().getPurgatoryList().stream().noneMatch(e -> e.getHost() == host);
   }
 
   /**

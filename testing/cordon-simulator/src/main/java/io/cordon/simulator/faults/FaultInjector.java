@@ -45,6 +45,7 @@ public final class FaultInjector {
   private List<FaultKind> kinds = List.of();
   private boolean injecting;
   private boolean splitting;
+  private boolean quarantining;
   private long lastUnhealthyMs;
 
   /** Call it before the hosts start, so that the oldest disk copies have never been opened. */
@@ -111,6 +112,20 @@ public final class FaultInjector {
     }
   }
 
+  /** Quarantines and lifts at random times until {@link #endFaults}. */
+  public void startQuarantines(long meanGapMs) {
+    quarantining = true;
+    scheduler.scheduleMs(
+        random.nextLong(2 * meanGapMs),
+        () -> {
+          if (quarantining) {
+            trace.accept(
+                "request " + operatorChanges.sendQuarantine(clusterState.get()).description());
+            startQuarantines(meanGapMs);
+          }
+        });
+  }
+
   /** Signs a change with one action and sends it once. */
   public void sendOperatorChange(OperatorAction... actions) {
     sendOperatorChange(OperatorChange.newBuilder().addAllActions(List.of(actions)));
@@ -128,6 +143,7 @@ public final class FaultInjector {
   public void endFaults() {
     injecting = false;
     splitting = false;
+    quarantining = false;
     List.copyOf(activeFaults).forEach(this::endFault);
   }
 

@@ -1,14 +1,19 @@
 package io.cordon.simulator.faults;
 
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.AddHost;
 import io.cordon.protocol.proto.ClientMessage;
+import io.cordon.protocol.proto.Delegate;
+import io.cordon.protocol.proto.DelegateKeys;
 import io.cordon.protocol.proto.Host;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.QuarantineRequest;
 import io.cordon.protocol.proto.SetReplicaCount;
 import io.cordon.protocol.proto.SetStandbys;
 import io.cordon.protocol.proto.SignedOperatorChange;
@@ -22,6 +27,8 @@ import java.util.random.RandomGenerator;
  * Signed changes of hosts, domains, standbys and group sizes. Each is sent once, and may be lost.
  */
 final class OperatorChanges {
+  private static final int MAX_QUARANTINE_SECONDS = 30;
+
   private final SimulatedCluster cluster;
   private final TestCluster keys;
   private final RandomGenerator random;
@@ -57,6 +64,45 @@ final class OperatorChanges {
     return signAndSendChange(state, change);
   }
 
+  /** A thief of the responder key names any hosts and domains, and operators sometimes react. */
+  ActiveFault sendQuarantine(LocalClusterState state) {
+    Roster roster = state.getRoster();
+    ByteString publicKey = keys.getDelegatePublicKey(0);
+    Delegate delegate =
+        Delegates.findDelegate(state.getGlobalState().getDelegatesList(), publicKey).orElse(null);
+    OperatorChange.Builder change = OperatorChange.newBuilder();
+    OperatorAction.Builder action = change.addActionsBuilder();
+    if (delegate == null) {
+      action.getSetRespondersBuilder().addPublicKeys(publicKey);
+    } else if (random.nextInt(12) == 0) {
+      action.setSetResponders(DelegateKeys.getDefaultInstance());
+    } else if (random.nextInt(6) == 0) {
+      action.setLiftQuarantine(drawName(roster));
+    } else {
+      QuarantineRequest.Builder request =
+          action
+              .getQuarantineBuilder()
+              .setReason("simulation")
+              .setDurationSeconds(
+                  (int) RandomChoices.drawLogUniform(random, 1, MAX_QUARANTINE_SECONDS));
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        request.addNames(drawName(roster));
+      }
+      change.setSequence(delegate.getSequence()).setExpiryMs(state.getLogTimeMs() + 5_000);
+      return sendSignedChange(roster, keys.signDelegatedChange(0, change));
+    }
+    return signAndSendChange(state, change);
+  }
+
+  private String drawName(Roster roster) {
+    int domain = RandomChoices.drawElement(random, roster.getActiveDomains());
+    return random.nextBoolean()
+        ? roster.getDomain(domain).getName()
+        : roster
+            .getHost(RandomChoices.drawElement(random, roster.getActiveHosts(domain)))
+            .getName();
+  }
+
   private OperatorAction drawSplit(LocalClusterState state) {
     int object = random.nextInt(keys.getIdentity().getObjectCount());
     SplitShard.Builder split =
@@ -73,7 +119,11 @@ final class OperatorChanges {
     OperatorChange change =
         builder.setSequence(state.getGlobalState().getOperatorSequence()).build();
     sentChanges.add(change);
-    SignedOperatorChange signed = keys.signOperatorChange(change);
+    return sendSignedChange(roster, keys.signOperatorChange(change));
+  }
+
+  private ActiveFault sendSignedChange(Roster roster, SignedOperatorChange signed) {
+    OperatorChange change = signed.getChange();
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster
         .getNetwork()

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cordon.gateway.Json;
 import io.cordon.operations.change.ChangeFiles;
 import io.cordon.operations.change.ChangeSignatures;
+import io.cordon.protocol.Abuses;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Delegates;
@@ -21,6 +22,7 @@ import io.cordon.protocol.proto.Quarantine;
 import io.cordon.protocol.proto.QuarantineChange;
 import io.cordon.protocol.proto.Removal;
 import io.cordon.protocol.proto.ShardSplit;
+import io.cordon.protocol.proto.SuspicionChange;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.proto.ViewChange;
 import java.time.Instant;
@@ -68,6 +70,7 @@ final class EventDecoder {
           decodeMembership(new Roster(record.getMembershipChange().getMembership()));
       case OPERATOR_CHANGE -> decodeOperatorChange(record.getOperatorChange());
       case QUARANTINE_CHANGE -> decodeQuarantine(record.getQuarantineChange());
+      case SUSPICION_CHANGE -> decodeSuspicion(record.getSuspicionChange());
       case DRAIN_CHANGE ->
           addHostEvent(
               record.getDrainChange().getDraining() ? "drain_started" : "drain_ended",
@@ -135,6 +138,17 @@ final class EventDecoder {
     } else {
       event.put("cause", formatCause(change.getCause()));
     }
+  }
+
+  private void decodeSuspicion(SuspicionChange change) {
+    ObjectNode event =
+        addEvent(change.getStarted() ? "suspicion_started" : "suspicion_ended")
+            .put("domain", roster.getDomain(change.getSuspicion().getDomain()).getName())
+            .put("cause", Abuses.formatAbuse(change.getSuspicion().getAbuse()));
+    change
+        .getReporterDomainsList()
+        .forEach(
+            domain -> event.withArrayProperty("signers").add(roster.getDomain(domain).getName()));
   }
 
   private void decodeMembership(Roster next) {

@@ -3,7 +3,9 @@ package io.cordon.operations.status;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.gateway.Json;
 import io.cordon.operations.TextTable;
+import io.cordon.protocol.Abuses;
 import io.cordon.protocol.Delegates;
 import io.cordon.protocol.Quarantines;
 import io.cordon.protocol.Roster;
@@ -11,8 +13,13 @@ import io.cordon.protocol.proto.Delegate;
 import io.cordon.protocol.proto.GlobalState;
 import io.cordon.protocol.proto.Quarantine;
 import io.cordon.protocol.proto.QuarantineSlot;
+import io.cordon.protocol.proto.SuspectedDomain;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The part of {@code cordon status} for incident response. All of it is certified. */
 record SecurityStatus(Roster roster, GlobalState globalState) {
@@ -34,6 +41,7 @@ record SecurityStatus(Roster roster, GlobalState globalState) {
       Quarantines.listHosts(roster, quarantine)
           .forEach(host -> hosts.add(roster.getHost(host).getName()));
     }
+    addSuspicions(report.putArray("suspected_domains"));
     ArrayNode slots = report.putArray("quarantine_slots");
     for (QuarantineSlot slot : globalState.getQuarantineSlotsList()) {
       slots
@@ -52,7 +60,37 @@ record SecurityStatus(Roster roster, GlobalState globalState) {
           quarantine.path("hosts").size(),
           quarantine.path("reason"));
     }
-    return table.formatLines();
+    TextTable suspects = new TextTable("SUSPECTED", "SINCE", "CAUSES");
+    for (JsonNode domain : report.path("suspected_domains")) {
+      suspects.addRow(
+          domain.path("name"),
+          Instant.ofEpochMilli(domain.path("start_time_ms").asLong()),
+          domain.path("causes"));
+    }
+    return Stream.concat(suspects.formatLines().stream(), table.formatLines().stream()).toList();
+  }
+
+  private void addSuspicions(ArrayNode domains) {
+    Map<Integer, List<SuspectedDomain>> suspicionsByDomain =
+        globalState.getSuspectedDomainsList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    SuspectedDomain::getDomain, TreeMap::new, Collectors.toList()));
+    suspicionsByDomain.forEach(
+        (domain, suspicions) ->
+            domains
+                .addObject()
+                .put("name", roster.getDomain(domain).getName())
+                .put(
+                    "start_time_ms",
+                    suspicions.stream().mapToLong(SuspectedDomain::getStartTimeMs).min().orElse(0))
+                .set(
+                    "causes",
+                    Json.convertToTree(
+                        suspicions.stream()
+                            .map(item -> Abuses.formatAbuse(item.getAbuse()))
+                            .sorted()
+                            .toList())));
   }
 
   private void addKeys(ArrayNode keys, Delegate.Scope scope) {

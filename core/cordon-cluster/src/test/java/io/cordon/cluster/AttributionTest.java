@@ -1,0 +1,109 @@
+package io.cordon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cordon.protocol.Abuses;
+import io.cordon.protocol.proto.Abuse;
+import io.cordon.protocol.proto.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Ten domains, so f is 3. */
+class AttributionTest {
+  private final LogDriver driver = LogDriver.startGroup(10, 2, 10);
+
+  @Test
+  void fPlusOneReportersListADomainUntilItsAbuseHasEnded() {
+    for (int round = 0; round < 20; round++) {
+      reportAbuse(9, Abuse.ABUSE_FLOODING, 0, 1, 2);
+      reportAbuse(9, Abuse.ABUSE_INVALID_EVIDENCE, 3);
+      reportAbuse(8, Abuse.ABUSE_WITHHOLDING, 0, 1, 2, 3);
+      reportAbuse(1_000, Abuse.ABUSE_FLOODING, 0, 1, 2, 3);
+    }
+    assertThat(listSuspicions()).isEmpty();
+
+    reportAbuse(9, Abuse.ABUSE_FLOODING, 3);
+    assertThat(listSuspicions()).containsExactly(describeSuspicion(9, "flooding"));
+    assertThat(driver.records.getLast().getSuspicionChange().getReporterDomainsList())
+        .containsExactly(0, 1, 2, 3);
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.runUntil(() -> listSuspicions().isEmpty(), 310_000)).isGreaterThan(290_000);
+  }
+
+  @Test
+  void oldReportsLapse() {
+    reportAbuse(9, Abuse.ABUSE_FLOODING, 0);
+    driver.runFor(121_000);
+    reportAbuse(9, Abuse.ABUSE_FLOODING, 1, 2, 3);
+    assertThat(listSuspicions()).isEmpty();
+  }
+
+  @Test
+  void colludersThatKeepComplainingAboutCorrectMembersAreListed() {
+    for (int second = 0; second < 35; second++) {
+      driver.getMembers(0).stream()
+          .filter(member -> member.getDomain() >= 3)
+          .forEach(member -> driver.addComplaints(member, 3));
+      driver.runFor(1_000);
+      assertThat(second >= 15 || listSuspicions().isEmpty()).isTrue();
+    }
+    assertThat(listSuspicions())
+        .containsExactly(
+            describeSuspicion(0, "false_accusations"),
+            describeSuspicion(1, "false_accusations"),
+            describeSuspicion(2, "false_accusations"));
+  }
+
+  @Test
+  void aWitnessFromWhichFDomainsAndOneBrokenLinkWithholdIsNotListed() {
+    for (int second = 0; second < 100; second++) {
+      driver.getMembers(0).stream()
+          .filter(member -> member.getDomain() >= 6)
+          .forEach(member -> driver.addComplaints(member, 1));
+      driver.runFor(1_000);
+    }
+    assertThat(listSuspicions()).isEmpty();
+  }
+
+  @Test
+  void aHostThatWithholdsIsListedAndOneThatHasCrashedIsNot() {
+    Member withholder = driver.getMembers(0).get(0);
+    Member crashed = driver.getMembers(0).get(1);
+    driver.addComplaints(withholder, 10);
+    driver.addComplaints(crashed, 10);
+    driver.runFor(2_000);
+    assertThat(driver.getPurgatoryHosts()).contains(withholder.getHost(), crashed.getHost());
+    driver
+        .getPayload(crashed.getDomain())
+        .addHostReportsBuilder()
+        .setHost(crashed.getHost())
+        .setDown(true);
+    driver.runFor(10_000);
+    assertThat(listSuspicions())
+        .containsExactly(describeSuspicion(withholder.getDomain(), "withholding"));
+  }
+
+  @Test
+  void anExclusionEndsTheSuspicion() {
+    reportAbuse(9, Abuse.ABUSE_FLOODING, 0, 1, 2, 3);
+    driver.addCorroborations(List.of(0, 1, 2, 3), 18);
+    driver.runUntil(() -> !driver.clusterState.getRoster().isActiveDomain(9), 5_000);
+    assertThat(listSuspicions()).isEmpty();
+  }
+
+  private void reportAbuse(int domain, Abuse abuse, int... reporters) {
+    for (int reporter : reporters) {
+      driver.getPayload(reporter).addAbuseReportsBuilder().setDomain(domain).setAbuse(abuse);
+    }
+    driver.applyCommit();
+  }
+
+  private String describeSuspicion(int domain, String cause) {
+    return driver.clusterState.getRoster().getDomain(domain).getName() + ":" + cause;
+  }
+
+  private List<String> listSuspicions() {
+    return Abuses.describeSuspicions(
+        driver.clusterState.getRoster(), driver.clusterState.getGlobalState());
+  }
+}
