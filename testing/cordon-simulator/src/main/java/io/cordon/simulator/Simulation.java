@@ -51,7 +51,7 @@ public final class Simulation {
   /** Earlier seeds keep their schedules. */
   static final long FIRST_QUARANTINE_SEED = 1_000_001;
 
-  private static final long MEAN_QUARANTINE_GAP_MS = 1_500;
+  private static final long MEAN_QUARANTINE_GAP_MS = 700;
   private static final long POLL_INTERVAL_MS = 250;
   private static final long PROGRESS_TIMEOUT_MS = 60_000;
   private static final long READ_TIMEOUT_MS = 30_000;
