@@ -1,8 +1,5 @@
 - name: Generate the host's key
-  ansible.builtin.shell:
-    cmd: "{{ cordon_launcher | quote }} keygen --output host.key >host.public"
-    chdir: "{{ cordon_home }}"
-    creates: host.key
+  ansible.builtin.import_tasks: generate_key.yml
 
 - name: Collect the public keys
   when: cordon_genesis is not defined

@@ -61,13 +61,5 @@
         cordon_steps: "{{ cordon_steps | default([]) + [remaining | selectattr('step', 'eq', item) | map(attribute='host') | list] }}"
       loop: "{{ remaining | sort(attribute='started', reverse=true) | map(attribute='step') | unique | list }}"
 
-    - name: Queue the hosts
-      ansible.builtin.add_host: {name: "{{ item }}", groups: cordon_remaining}
-      loop: "{{ cordon_steps | default([]) | flatten }}"
-      changed_when: false
-
-    - name: Publish the sizes of the steps
-      ansible.builtin.set_fact:
-        cordon_step_sizes: "{{ cordon_steps | default([]) | map('length') | list }}"
-      delegate_to: localhost
-      delegate_facts: true
+    - name: Queue the steps
+      ansible.builtin.import_tasks: queue_steps.yml

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Ten domains, so f is 3. */
 class AttributionTest {
-  private final LogDriver driver = LogDriver.startGroup(10, 2, 10);
+  private LogDriver driver = LogDriver.startGroup(10, 2, 10);
 
   @Test
   void fPlusOneReportersListADomainUntilItsAbuseHasEnded() {
@@ -66,21 +66,37 @@ class AttributionTest {
   }
 
   @Test
-  void aHostThatWithholdsIsListedAndOneThatHasCrashedIsNot() {
+  void aSoleHostThatWithholdsIsListedAndOneThatHasCrashedIsNot() {
+    driver = LogDriver.startGroup(10, 1, 7);
     Member withholder = driver.getMembers(0).get(0);
     Member crashed = driver.getMembers(0).get(1);
     driver.addComplaints(withholder, 10);
     driver.addComplaints(crashed, 10);
     driver.runFor(2_000);
     assertThat(driver.getPurgatoryHosts()).contains(withholder.getHost(), crashed.getHost());
-    driver
-        .getPayload(crashed.getDomain())
-        .addHostReportsBuilder()
-        .setHost(crashed.getHost())
-        .setDown(true);
+    driver.silentDomains.add(crashed.getDomain());
     driver.runFor(10_000);
     assertThat(listSuspicions())
         .containsExactly(describeSuspicion(withholder.getDomain(), "withholding"));
+  }
+
+  @Test
+  void aDomainOfSeveralHostsIsListedOnlyAfterTheSecondOne() {
+    Member first = driver.getMembers(0).getFirst();
+    driver.addComplaints(first, 10);
+    driver.runFor(15_000);
+    assertThat(driver.getPurgatoryHosts()).containsExactly(first.getHost());
+    assertThat(listSuspicions()).isEmpty();
+
+    Member second =
+        driver.getMembers(0).stream()
+            .filter(member -> member.getDomain() == first.getDomain())
+            .findFirst()
+            .orElseThrow();
+    driver.addComplaints(second, 10);
+    driver.runFor(10_000);
+    assertThat(listSuspicions())
+        .containsExactly(describeSuspicion(first.getDomain(), "withholding"));
   }
 
   @Test

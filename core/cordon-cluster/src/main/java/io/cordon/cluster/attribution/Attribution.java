@@ -106,11 +106,10 @@ public final class Attribution {
     }
     AbuseRecord.Builder record =
         openRecord(state.roster.getDomainOf(host), Abuse.ABUSE_WITHHOLDING);
-    if (record.getWithholdingHostsCount() == 0) {
-      record.setWindowEndMs(state.getActiveMs() + 2 * state.timeouts.suspicionMs);
-    }
     if (!record.getWithholdingHostsList().contains(host)) {
-      record.addWithholdingHosts(host);
+      record
+          .addWithholdingHosts(host)
+          .setWindowEndMs(state.getActiveMs() + 2 * state.timeouts.suspicionMs);
     }
   }
 
@@ -140,25 +139,28 @@ public final class Attribution {
       if (state.getActiveMs() >= record.getEndMs()) {
         endSuspicion(record);
       }
-      if (state.getActiveMs() >= Math.max(record.getEndMs(), record.getWindowEndMs())) {
+      if (state.getActiveMs() >= Math.max(record.getEndMs(), record.getWindowEndMs())
+          && record.getWithholdingHostsCount() == 0) {
         owner.removeAbuses(index);
       }
     }
   }
 
-  /** Complaints can convict a host that has crashed, before its domain reports it. */
+  /**
+   * Complaints can convict a host that has crashed, before its domain reports it, and one machine
+   * that is far too slow. So two convicted hosts must keep running, or a domain's only one.
+   */
   private void checkWithholding(int domain, AbuseRecord.Builder record) {
     DomainRecord.Builder owner = state.domains.get(domain);
     List<Integer> runningHosts =
         record.getWithholdingHostsList().stream()
+            .filter(host -> !owner.getSilent() && !owner.getLagging())
             .filter(
-                host ->
-                    !owner.getSilent() && !owner.getLagging() && !state.hosts.get(host).getDown())
+                host -> state.hosts.get(host).hasPurgatory() && !state.hosts.get(host).getDown())
             .toList();
-    record.clearWithholdingHosts();
-    if (state.getActiveMs() < record.getWindowEndMs()) {
-      record.addAllWithholdingHosts(runningHosts);
-    } else if (!runningHosts.isEmpty()) {
+    record.clearWithholdingHosts().addAllWithholdingHosts(runningHosts);
+    if (state.getActiveMs() >= record.getWindowEndMs()
+        && runningHosts.size() >= Math.min(2, state.roster.getActiveHosts(domain).size())) {
       confirmAbuse(domain, record);
     }
   }

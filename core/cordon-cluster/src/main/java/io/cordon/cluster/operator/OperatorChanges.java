@@ -177,6 +177,9 @@ public final class OperatorChanges {
 
   /** Applies the commit's changes, and ends the quarantines that are due. */
   public void applyChanges(boolean sweepDue) {
+    if (state.operators.getFirstTimeMs() == 0 && state.isEnabled(ProtocolFeature.DELEGATES)) {
+      state.operators.setFirstTimeMs(state.getLogTimeMs());
+    }
     delegatedChanges.applyAcceptedChanges();
     applyPendingChange();
     quarantines.updateQuarantines(sweepDue);

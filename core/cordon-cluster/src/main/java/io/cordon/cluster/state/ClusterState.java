@@ -352,7 +352,8 @@ public final class ClusterState {
 
   /** Adds the learners, which hosts know from their groups and clients do not. */
   public GlobalState buildCertifiedGlobalState() {
-    GlobalState.Builder globalState = buildGlobalState().toBuilder();
+    GlobalState.Builder globalState =
+        buildGlobalState().toBuilder().setFirstTimeMs(operators.getFirstTimeMs());
     if (isEnabled(ProtocolFeature.LEARNERS)) {
       groups.forEach(
           group ->

@@ -53,6 +53,7 @@ final class StatusReport {
   private final Roster roster;
   private final GlobalState globalState;
   private final BitSet quarantinedHosts;
+  private final @Nullable KeyAges keyAges;
   private final Map<Integer, HostStatus> statuses;
   private final Map<Integer, Integer> replicaCountsByHost = new HashMap<>();
   private final Map<Integer, Integer> learnerCountsByHost = new HashMap<>();
@@ -65,6 +66,7 @@ final class StatusReport {
     this.statuses = statuses;
     roster = state == null ? cluster.getGenesisRoster() : state.getRoster();
     globalState = state == null ? GlobalState.getDefaultInstance() : state.getGlobalState();
+    keyAges = state == null ? null : new KeyAges(state);
     quarantinedHosts = Quarantines.findHosts(roster, globalState.getQuarantinesList());
     for (View view : state == null ? List.<View>of() : state.listViews()) {
       // A host's capacity counts objects.
@@ -261,6 +263,9 @@ final class StatusReport {
               .put("host_count", hosts.size())
               .put("replica_count", hosts.stream().mapToLong(this::countReplicas).sum())
               .put("reachable", hosts.stream().filter(statuses::containsKey).count());
+      if (keyAges != null) {
+        entry.put("key_age_ms", keyAges.getDomainAgeMs(index));
+      }
       entry.set("standbys", listHostNames(domain.getStandbysList()));
       entry.putObject("reported").put("validator", findValidator(index).orElse(null));
     }
@@ -280,11 +285,15 @@ final class StatusReport {
               .put("domain", roster.getDomain(host.getDomain()).getName())
               .put("address", host.getAddress())
               .put("port", host.getPort())
+              .put("public_key", host.getPublicKey().toByteArray())
               .put("state", getHostState(index))
               .put("replica_count", countReplicas(index))
               .put("copy_count", countReplicas(index) + learnerCountsByHost.getOrDefault(index, 0))
               .put("capacity", host.getCapacity())
               .put("reachable", status != null);
+      if (keyAges != null) {
+        entry.put("key_age_ms", keyAges.getHostAgeMs(index));
+      }
       if (status != null) {
         entry
             .putObject("reported")

@@ -72,7 +72,8 @@ final class StatusText {
 
   private static List<String> formatDomains(JsonNode domains) {
     TextTable table =
-        new TextTable("DOMAIN", "STATE", "HOSTS", "REACHABLE", "REPLICAS", "VALIDATOR", "SITE");
+        new TextTable(
+            "DOMAIN", "STATE", "HOSTS", "REACHABLE", "REPLICAS", "VALIDATOR", "KEY AGE", "SITE");
     for (JsonNode domain : domains) {
       table.addRow(
           domain.path("name"),
@@ -81,6 +82,7 @@ final class StatusText {
           domain.path("reachable"),
           domain.path("replica_count"),
           domain.at("/reported/validator"),
+          KeyAges.formatAge(domain.path("key_age_ms")),
           domain.path("site"));
     }
     return table.formatLines();
