@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 SAMPLE_INTERVAL_SECONDS = 2
+SAMPLER_NICENESS = 10
 HTTP_TIMEOUT_SECONDS = 5
 METRIC_PATTERN = re.compile(r"^([a-z]\S*) (-?\d[\d.eE+-]*)$", re.MULTILINE)
 MACHINE_CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
@@ -96,6 +97,8 @@ def record_samples(
     stop_event: threading.Event,
 ) -> None:
     """Writes one JSON line per interval, except while the manager starts or does not answer."""
+    # Linux applies this to the calling thread. A sample takes longer than a round of the log.
+    os.nice(SAMPLER_NICENESS)
     with gzip.open(file, "wt") as output:
         while not stop_event.is_set():
             text = fetch_page(address, "/metrics")[1]

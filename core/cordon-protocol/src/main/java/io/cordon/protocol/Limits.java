@@ -95,6 +95,8 @@ public final class Limits {
   /** A disk or a heap that is this full causes a warning. */
   public static final int RESOURCE_WARNING_PERCENT = 85;
 
+  private static final int MIN_DEFAULT_ROUND_INTERVAL_MS = 8;
+
   private Limits() {}
 
   public static String describeUnsupportedVersion(int protocolVersion) {
@@ -111,6 +113,15 @@ public final class Limits {
                 DEFAULT_PARAMETERS.getCheckpointIntervalMs(),
                 MAX_DEFAULT_CHECKPOINT_INTERVAL_MS))
         .build();
+  }
+
+  /**
+   * Returns the default of {@code round_interval_ms}. A round's cost grows with the domains, so a
+   * small cluster affords shorter ones.
+   */
+  public static int getDefaultRoundIntervalMs(int domainCount) {
+    return Math.clamp(
+        domainCount + 1, MIN_DEFAULT_ROUND_INTERVAL_MS, DEFAULT_PARAMETERS.getRoundIntervalMs());
   }
 
   /** Returns the most time for which one round counts against a domain or member. */

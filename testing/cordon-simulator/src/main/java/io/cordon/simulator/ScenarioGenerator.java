@@ -19,6 +19,11 @@ import java.util.stream.IntStream;
  * fault kinds, because with all of them enabled every run would be dominated by the same stalls.
  */
 public final class ScenarioGenerator {
+  /**
+   * From this seed on, rounds are as short as a new cluster's, so a run takes ten times as long.
+   */
+  private static final long FIRST_SHORT_ROUND_SEED = 900_001;
+
   private static final int CLIENT_COUNT = 3;
 
   private ScenarioGenerator() {}
@@ -52,7 +57,7 @@ public final class ScenarioGenerator {
             .setClientCount(CLIENT_COUNT)
             .setPlacementSeed(seed)
             .setServiceRevision(PrescriptionService.REVISION)
-            .setParameters(drawParameters(random, hostCounts.length))
+            .setParameters(drawParameters(random, hostCounts.length, seed))
             .customizeGenesis(
                 genesis -> {
                   if (random.nextInt(8) == 0) {
@@ -110,13 +115,16 @@ public final class ScenarioGenerator {
         .toArray();
   }
 
-  private static Parameters drawParameters(RandomGenerator random, int domainCount) {
+  private static Parameters drawParameters(RandomGenerator random, int domainCount, long seed) {
     if (domainCount == 4 && random.nextInt(20) == 0) {
       return Limits.DEFAULT_PARAMETERS;
     }
     int roundIntervalMs = domainCount == 4 ? random.nextInt(30, 120) : random.nextInt(80, 150);
     return Limits.DEFAULT_PARAMETERS.toBuilder()
-        .setRoundIntervalMs(roundIntervalMs)
+        .setRoundIntervalMs(
+            seed < FIRST_SHORT_ROUND_SEED
+                ? roundIntervalMs
+                : Limits.getDefaultRoundIntervalMs(domainCount))
         .setIdleRoundIntervalMs(random.nextInt(roundIntervalMs, 201))
         .setGracePeriodMs(random.nextInt(5_000, 8_000))
         .setPurgatoryMs(random.nextInt(1_000, 4_000))

@@ -41,10 +41,14 @@ public final class ClusterSpec {
   public static final String DEFAULT_SERVICE_NAME = "prescriptions";
 
   /**
-   * The genesis gets a {@code checkpoint_interval_ms} that follows its shards, unless one is set.
+   * Unless they are set, {@code checkpoint_interval_ms} follows the genesis's shards, and {@code
+   * round_interval_ms} its domains.
    */
   public static final Parameters DEFAULT_PARAMETERS =
-      Limits.DEFAULT_PARAMETERS.toBuilder().clearCheckpointIntervalMs().build();
+      Limits.DEFAULT_PARAMETERS.toBuilder()
+          .clearCheckpointIntervalMs()
+          .clearRoundIntervalMs()
+          .build();
 
   /** The parameters that a spec can set. All are integers. */
   public static final List<FieldDescriptor> PARAMETER_FIELDS =
@@ -143,7 +147,7 @@ public final class ClusterSpec {
     int intervalMs =
         Math.clamp(
             blockCount / Runtime.getRuntime().availableProcessors(),
-            Limits.DEFAULT_PARAMETERS.getRoundIntervalMs(),
+            Limits.getDefaultRoundIntervalMs(domainCount),
             MAX_LOOPBACK_ROUND_INTERVAL_MS);
     return DEFAULT_PARAMETERS.toBuilder()
         .setRoundIntervalMs(intervalMs)

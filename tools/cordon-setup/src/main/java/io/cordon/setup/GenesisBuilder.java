@@ -172,6 +172,9 @@ public final class GenesisBuilder {
   private Parameters buildParameters(int shardCount) {
     Parameters.Builder parameters =
         spec.parameters.toBuilder().setProofFreeCopies(shardCount < spec.objectCount);
+    if (parameters.getRoundIntervalMs() == 0) {
+      parameters.setRoundIntervalMs(Limits.getDefaultRoundIntervalMs(domainNames.size()));
+    }
     if (parameters.getCheckpointIntervalMs() == 0) {
       parameters.setCheckpointIntervalMs(
           Limits.createDefaultParameters(shardCount).getCheckpointIntervalMs());

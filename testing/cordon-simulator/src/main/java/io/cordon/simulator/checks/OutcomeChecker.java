@@ -25,7 +25,7 @@ public final class OutcomeChecker {
   private final CopyChecker copies;
   private final IntPredicate correctDomain;
   private final Map<ByteString, Integer> objectsByRequestDigest = new HashMap<>();
-  private final Map<Request, Long> heightsAtFirstSubmission = new HashMap<>();
+  private final Map<Request, Long> commitIndexesAtFirstSubmission = new HashMap<>();
   private final List<Request> refusedRequests = new ArrayList<>();
 
   OutcomeChecker(
@@ -46,8 +46,7 @@ public final class OutcomeChecker {
 
   public void onSubmitted(Request request) {
     objectsByRequestDigest.put(MessageDigests.hashRequest(request), request.getObject());
-    heightsAtFirstSubmission.putIfAbsent(
-        request, histories.getHeight(histories.getLineage().getOwner(request.getObject())));
+    commitIndexesAtFirstSubmission.putIfAbsent(request, histories.getCommitIndex());
   }
 
   /** Records the refusal of a request that was submitted once. */
@@ -56,8 +55,9 @@ public final class OutcomeChecker {
   }
 
   /**
-   * A request executes above every height that was ordered when it was submitted. Those include the
-   * heights of all earlier receipts, so the order respects real time.
+   * A request is ordered by a commit after its submission, and so above all earlier receipts.
+   * Heights alone would not do: a child reuses those of the empty entries that its paused parent
+   * ordered.
    */
   public void checkReceipt(Request request, Receipt receipt) {
     Result result = receipt.getResult();
@@ -72,13 +72,16 @@ public final class OutcomeChecker {
         request.getObject(),
         result,
         expected);
-    long submissionHeight = Objects.requireNonNull(heightsAtFirstSubmission.get(request));
+    long submissionIndex = Objects.requireNonNull(commitIndexesAtFirstSubmission.get(request));
+    long orderIndex =
+        Objects.requireNonNull(histories.findPosition(shard, result.getHeight())).commitIndex();
     Invariant.RECEIPT_RESPECTS_REAL_TIME.checkCondition(
-        result.getHeight() > submissionHeight,
-        "a request that was submitted at height %d of object %d executed at height %d",
-        submissionHeight,
+        orderIndex > submissionIndex,
+        "a request that was submitted at commit %d executed at height %d of object %d, from commit %d",
+        submissionIndex,
+        result.getHeight(),
         request.getObject(),
-        result.getHeight());
+        orderIndex);
     copies.checkReceipt(shard, result.getHeight());
   }
 

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardHistories implements ReferenceLog.Listener {
   /** One ordered height. */
-  record Position(OrderEntry entry, ByteString orderHash, long activeTimeMs) {}
+  record Position(OrderEntry entry, ByteString orderHash, long activeTimeMs, long commitIndex) {}
 
   /** A member or learner, and the active time at which it was placed or became a member. */
   record PlacedReplica(Member member, long startActiveTimeMs) {}
@@ -163,6 +163,10 @@ final class ShardHistories implements ReferenceLog.Listener {
    */
   long getEmptyStartHeight(int shard) {
     return emptyStartHeights.getOrDefault(shard, 0L);
+  }
+
+  long getCommitIndex() {
+    return state.getCommitIndex();
   }
 
   long getHeight(int shard) {
@@ -436,6 +440,7 @@ final class ShardHistories implements ReferenceLog.Listener {
           .keySet()
           .removeIf(other -> lineage.haveSameHistory(shard, other, entry.getAbandonedHeight()));
     }
-    history.add(new Position(entry, MessageDigests.hashOrderEntry(entry), activeTimeMs));
+    history.add(
+        new Position(entry, MessageDigests.hashOrderEntry(entry), activeTimeMs, getCommitIndex()));
   }
 }
