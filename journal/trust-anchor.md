@@ -127,7 +127,7 @@ With f hostile domains and two more that are down, it waits for one of those, as
 **What remains.**
 
 - Upgraded clusters keep f + 1, so `aForkFromBeforeAnIncreaseOfFIsRejectedWithoutAnEpochFile` stays an expected failure. Their released records must verify with the genesis file alone, and a forger would fork before any epoch that states a new rule.
-  Such a rule would protect only anchors from after the upgrade, and every client and verifier of 0.4.0 would reject the next epoch (C4). A restore into a new cluster gives the new rule.
+  Such a rule would protect only anchors from after the upgrade, and every client and verifier of 0.4.0 would reject the next epoch (C4). A restore into a new cluster gives the new rule. [0.6.0 states it](bugs/outdated-anchor.md#commands-and-upgraded-clusters) for those anchors.
 - Within its anchor's last epoch, a party still accepts certificates of f + 1 domains and receipts of f + 2, or of the count that includes excluded domains. So growth that raises f by two still needs a new `epochs.json`. For clients, [0.6.0 closes this](bugs/outdated-anchor.md).
 - Claim 2 holds where f reaches an earlier Q - 1, as from four domains to seven.
 

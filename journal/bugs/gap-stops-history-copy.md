@@ -18,6 +18,24 @@
 
 **Why no fix exists for stored chains.** Only the lost block has the digest of its predecessor. Any sequence of blocks that continues from the earlier, named one is consistent with the head and with every remaining block, so no computation tells the true one from a forgery. That leaves testimony of f + 1 domains, as in an [archive's tail](archive-lacks-writes-of-stopped-object.md), and it fails twice. A gap means that every running host has lost a block, so nothing ensures that f + 1 domains kept its neighbours. And a correct host also stores blocks of heights that a restore or a recovery has discarded, under the same sequences, so without the links it does not know which ones are on the chain. More links in new blocks would only raise the number of consecutive blocks that must be lost. This is an argument; nothing was built.
 
+## f + 1 domains name the block
+
+A reviewer, a model, rejected that argument for blocks that f + 1 domains have, and its fix is built. A host that denies a block also names its nearest earlier one.
+A holder or consumer continues there if f + 1 domains agree (`PrecedingBlocks`). That takes no further round trip.
+
+| way to exclude discarded blocks | verdict |
+|---|---|
+| Search the management history, as the reviewer proposed | Not built. Only standbys have it. |
+| A time for each shard | Not built. Splits must inherit it, and hosts without a copy must follow it. |
+| **One log time of the last restore or abandonment, in the global state** | Built. A host names only later blocks. The activation of protocol 6 sets it too, because earlier rules recorded none. |
+
+A correct host that lags could still name a discarded block, together with f hostile ones. So each statement has the host's log time, which must have reached a verified block at or after the gap.
+
+**Tests.** `theBlocksThatNoLinkNamesAreCopied` was an expected failure. Its filter forged the sources' denials, and only three domains of ten had the blocks, which is f.
+Now four do, and they deny the block themselves. `noHostNamesABlockThatARestoreMayHaveDiscarded` and `FeedGapTest` cover the refusals and the consumer. It was not run on real processes.
+
+**What remains.** Blocks that at most f domains have, and those from before the last restore, abandonment or upgrade of any shard.
+
 ## Removals ignored hosts that do not answer
 
 **Found by** a model, reading, and reproduced in unit tests. A removal passed although a remaining member did not answer, or the remaining holders had a gap that the removed host or a silent one could fill.

@@ -27,8 +27,21 @@ It tolerates f silent domains and one more. A new client that reaches fewer than
 
 - **An attacker with Q - 1 domains of the anchor's last epoch,** as after growth to twice the size. With one silent domain, a correct cluster of that epoch must serve, and the client's messages are the same: [claim 2](../trust-anchor.md#what-remains).
 - **Growth within the last 10 minutes,** for a running client that the attacker cuts off from all correct domains.
-- **Clusters from 0.4.0 or earlier.** There f + 1 domains end an epoch, so they can certify a membership of only themselves, which then confirms itself. Reports from the anchor's own epoch would refuse every client whose hosts have been replaced since. The check is skipped.
-- **Offline verifiers and the commands that only read a state** (`status`, `audit`, `backup`). A verifier has no messages. Its inputs are the same bytes if the cluster never grew and the record is genuine. The commands could use the reports; that is not built.
+- **Clusters from 0.4.0 or earlier, with an anchor from before their upgrade.** There f + 1 domains end an epoch, so they can certify a membership of only themselves, which then confirms itself. Reports from the anchor's own epoch would refuse every client whose hosts have been replaced since. The check is skipped.
+- **Offline verifiers.** A verifier has no messages. Its inputs are the same bytes if the cluster never grew and the record is genuine.
+
+## Commands, and upgraded clusters
+
+A reviewer, a model, rejected the arguments for these two cases. Both fixes are built.
+
+**`status`, `audit` and `backup`** send the empty audit to every standby, and apply `EpochConfirmation` to the answers (`EpochQuery`). If one reports a later epoch,
+they fetch the state from 2f + 1 domains and ask again. Without a confirmation `status` lists a problem, and the others need `--allow-stale`.
+Asking one standby of each domain first would save handshakes, and needs a second round for each that is down. `ClusterQueriesTest` has both outcomes. No real fork was run against the commands.
+
+**Under a genesis file before version 5,** protocol 6 sets `quorum_ends_epoch` in every new membership, and starts an epoch for it just after the activation.
+Waiting for the next change would have left the epoch that growth ends unprotected. A party that knows such a membership needs Q - 1 attestations for its end, in both verifiers.
+The first version started that epoch in the activating commit. `votesThatAnOldBuildCanHaveCastDoNotCount` then failed, because a new epoch clears the bound on old builds' rounds; it now waits for those rounds.
+The tests are `VersionActivationTest.aQuorumEndsEveryEpochAfterTheActivation` and the vectors `upgraded-epoch-ends`. The cost is one epoch, which verifiers of later receipts need in `epochs.json`.
 
 ## Forged records of an ended epoch
 

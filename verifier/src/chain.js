@@ -41,7 +41,8 @@ export function getWitnessCount(membership) {
 function getEpochEndCount(genesis, membership) {
   const witnessCount = getWitnessCount(membership);
   const quorum = countActiveDomains(membership) - (witnessCount - 1);
-  return genesis.format_version < 5 ? witnessCount : Math.max(witnessCount, quorum - 1);
+  const requiresQuorum = genesis.format_version >= 5 || membership.quorum_ends_epoch;
+  return requiresQuorum ? Math.max(witnessCount, quorum - 1) : witnessCount;
 }
 
 /** @param {Membership} membership */

@@ -17,6 +17,7 @@ export interface Membership {
   epoch: bigint;
   domains: { name: string; standbys: number[]; exclusion: Exclusion; removed: boolean }[];
   hosts: { name: string; domain: number; public_key: Buffer; removed: boolean }[];
+  quorum_ends_epoch: boolean;
 }
 
 export interface Exclusion {

@@ -37,6 +37,7 @@ for (const { genesis, vectors } of [
   cluster,
   readVectors("real-exclusion"),
   readVectors("generated/epoch-ends"),
+  readVectors("generated/upgraded-epoch-ends"),
   shards,
 ]) {
   const readKnownEpochs = vectors === generated.vectors ? readEpochs : undefined;

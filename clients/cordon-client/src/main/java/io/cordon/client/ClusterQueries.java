@@ -244,6 +244,10 @@ final class ClusterQueries {
         : newest;
   }
 
+  VerifiedState confirmEpoch(VerifiedState state, Deadline deadline) throws IOException {
+    return new EpochQuery(cluster, this).confirmState(state, deadline);
+  }
+
   /** Replaces a state that has aged during the verification of its epochs, if a standby answers. */
   private VerifiedState refreshState(VerifiedState state, Deadline deadline)
       throws InterruptedIOException {

@@ -40,6 +40,14 @@ public final class MaintenanceCalls {
     this.queries = queries;
   }
 
+  /**
+   * Returns {@code state}, or that of a later epoch, once as many domains as end its epoch report
+   * no later one. After f has risen, hostile domains alone can certify a state of an earlier epoch.
+   */
+  public VerifiedState confirmEpoch(VerifiedState state, long timeoutMs) throws IOException {
+    return queries.confirmEpoch(state, new Deadline(timeoutMs));
+  }
+
   /** Starts or ends a drain. {@code privateKey} is the host's own or an operator's. */
   public void setDraining(int host, boolean draining, Signer signer) throws IOException {
     long nonce =

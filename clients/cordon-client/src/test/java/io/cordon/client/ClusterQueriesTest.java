@@ -2,6 +2,7 @@ package io.cordon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.cordon.client.core.LogTimeEstimator;
@@ -9,6 +10,7 @@ import io.cordon.fixtures.ScriptedAuthority;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.MessageDigests;
+import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.CertifiedState;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.Corroborator;
@@ -45,6 +47,7 @@ class ClusterQueriesTest {
           this::answerCall);
   private final Evidence evidence =
       Evidence.newBuilder().setTwinBlocks(TwinBlocks.getDefaultInstance()).build();
+  private long reportedEpoch;
 
   @Test
   void historyComesFromTheOnlyHostWhosePagesMatchTheDigest() throws IOException {
@@ -55,6 +58,33 @@ class ClusterQueriesTest {
     assertThat(queries.fetchHistory(new Deadline(20_000)).records())
         .hasSize(3)
         .isEqualTo(authority.getHistory());
+  }
+
+  /** Four of the seven domains end the epoch, and three certify a state. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void anEpochIsConfirmedByAsManyDomainsAsEndIt(int domainCount) throws IOException {
+    VerifiedState state = queries.fetchState(new Deadline(20_000));
+    IntStream.range(domainCount, 7).forEach(host -> liars.put(host, reply -> reply.clear()));
+
+    Throwable error = catchThrowable(() -> queries.confirmEpoch(state, new Deadline(20_000)));
+
+    assertThat(error == null).as("%s", error).isEqualTo(domainCount == 4);
+  }
+
+  @Test
+  void aStateOfAnEndedEpochIsReplacedByThatOfTheLatest() throws IOException {
+    VerifiedState forked = queries.fetchState(new Deadline(20_000));
+    authority.moveHost(1, 9_000, System.currentTimeMillis());
+    reportedEpoch = 1;
+    IntStream.range(0, 3)
+        .forEach(host -> liars.put(host, reply -> reply.setAuditResult(createEpochReport(0))));
+
+    assertThat(queries.confirmEpoch(forked, new Deadline(20_000)).getRoster().getEpoch()).isOne();
+  }
+
+  private static AuditResult.Builder createEpochReport(long epoch) {
+    return AuditResult.newBuilder().setEpoch(epoch).setLogTimeMs(System.currentTimeMillis());
   }
 
   @Test
@@ -286,6 +316,8 @@ class ClusterQueriesTest {
     ManagerMessage.Builder reply = ManagerMessage.newBuilder();
     if (call.hasStateQuery()) {
       reply.setState(authority.certifyState(System.currentTimeMillis()));
+    } else if (call.hasReceiptAudit()) {
+      reply.setAuditResult(createEpochReport(reportedEpoch));
     } else if (call.hasHistoryQuery()) {
       reply.setHistory(authority.createHistoryPage(call.getHistoryQuery(), 1));
     } else {

@@ -207,7 +207,7 @@ public final class ClusterStateMachine {
     if (sweepDue) {
       sweepDeadlines();
     }
-    applySanctions(sweepDue);
+    applySanctions(sweepDue, blocks);
     splitQueue.advanceSplits(sweepDue);
     if (sweepDue || changes.placementRequired) {
       reconciler.reconcileGroups(sweepDue);
@@ -440,7 +440,7 @@ public final class ClusterStateMachine {
     }
   }
 
-  private void applySanctions(boolean sweepDue) {
+  private void applySanctions(boolean sweepDue, List<DomainBlock> blocks) {
     // An epoch change can lower the threshold or raise the cap, so the sweep checks too.
     if (sweepDue || state.changes.accusationsChanged) {
       exclusions.excludeDomains();
@@ -448,6 +448,7 @@ public final class ClusterStateMachine {
     suspicion.convictSuspects();
     viewChanges.removeResignedReplicas();
     CapacityUpgrade.applyIfPending(state, epochs);
+    activation.stateQuorumRule(epochs, blocks);
     operatorChanges.applyChanges(sweepDue);
     if (state.changes.update.hasMembership()) {
       complaints.updateLevels();

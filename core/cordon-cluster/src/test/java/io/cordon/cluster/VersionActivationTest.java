@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.fixtures.TestCluster;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
@@ -45,6 +47,23 @@ class VersionActivationTest {
     assertThat(driver.clusterState.getGlobalState().getProtocolVersion()).isEqualTo(NEW_VERSION);
     driver.runFor(300);
     assertThat(driver.machine.getRestartTimeMs()).isEqualTo(driver.logTimeMs);
+  }
+
+  @Test
+  void aQuorumEndsEveryEpochAfterTheActivation() {
+    applyAnnouncements(NEW_VERSION, 0, 1, 2);
+    driver.runFor(1_000);
+
+    Roster roster = driver.clusterState.getRoster();
+    assertThat(EpochTransition.getAttesterCount(driver.cluster.getIdentity(), roster)).isEqualTo(4);
+    assertThat(roster.getEpoch()).isEqualTo(oldVersion < 5 ? 1 : 0);
+  }
+
+  @Test
+  void blocksFromBeforeTheActivationMayHaveBeenDiscarded() {
+    long logTimeMs = driver.logTimeMs;
+    applyAnnouncements(NEW_VERSION, 0, 1, 2);
+    assertThat(driver.clusterState.getGlobalState().getDiscardTimeMs()).isEqualTo(logTimeMs);
   }
 
   @Test

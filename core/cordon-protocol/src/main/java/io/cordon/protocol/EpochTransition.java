@@ -16,9 +16,13 @@ public record EpochTransition(Roster previous, Roster next) {
   /** Q - 1 correct domains must attest, and a departing one can be stopped before it has. */
   public static final int MAX_RUNNING_DEPARTURES = 1;
 
-  /** The rule is in the genesis file, because a forger could omit it from any later statement. */
-  public static boolean requiresQuorum(ClusterIdentity cluster) {
-    return ProtocolFeature.QUORUM_EPOCH_ENDS.isEnabled(cluster.getInitialProtocolVersion());
+  /**
+   * A forger can omit the rule from a membership that it adds. So a membership's rule protects only
+   * the parties that know it, and that of the genesis file protects all.
+   */
+  public static boolean requiresQuorum(ClusterIdentity cluster, Roster roster) {
+    return ProtocolFeature.QUORUM_EPOCH_ENDS.isEnabled(cluster.getInitialProtocolVersion())
+        || roster.getMembership().getQuorumEndsEpoch();
   }
 
   /**
@@ -26,7 +30,8 @@ public record EpochTransition(Roster previous, Roster next) {
    * increase of f lets the attacker fork the epoch for parties that know no later one.
    */
   public static int getAttesterCount(ClusterIdentity cluster, Roster roster) {
-    int quorumCount = requiresQuorum(cluster) ? roster.getQuorum() - MAX_RUNNING_DEPARTURES : 0;
+    int quorumCount =
+        requiresQuorum(cluster, roster) ? roster.getQuorum() - MAX_RUNNING_DEPARTURES : 0;
     return Math.max(roster.getMaxFaulty() + 1, quorumCount);
   }
 

@@ -77,7 +77,7 @@ public enum ProtocolFeature {
   /** Domains outside a group hold complete copies of its shard. */
   LEARNERS(4),
 
-  /** Q - 1 domains attest the end of an epoch. Only the genesis file's version enables it. */
+  /** Q - 1 domains attest the end of an epoch. The genesis file's version enables it. */
   QUORUM_EPOCH_ENDS(5),
 
   /** The record of an operator change has the {@code submission_id} of the applied copy. */
@@ -130,6 +130,12 @@ public enum ProtocolFeature {
 
   /** A member that does not answer, or yields to a better rank, becomes a learner under its id. */
   SUBSTITUTION(6),
+
+  /** A cluster whose genesis file lacks {@link #QUORUM_EPOCH_ENDS} states it in each membership. */
+  LATER_QUORUM_EPOCH_ENDS(6),
+
+  /** The global state has the log time of the last restore or abandonment. */
+  DISCARD_TIME(6),
 
   /** New heights of a jar run under the current containment version. */
   CURRENT_CONTAINMENT(6),

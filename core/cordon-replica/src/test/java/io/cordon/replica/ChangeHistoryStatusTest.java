@@ -2,7 +2,7 @@ package io.cordon.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.SimulatedChangeDisk;
 import io.cordon.fixtures.SimulatedHost;
 import io.cordon.fixtures.SimulatedNetwork;
@@ -12,6 +12,7 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHistoryState;
+import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ReplicaStatus;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.ChangeReply;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,7 @@ class ChangeHistoryStatusTest {
   private static final int HOST = 3;
   private static final long SMALL_DISK_BYTES = 22 << 20;
 
-  private final ReplicaHarness harness = new ReplicaHarness(4);
+  private ReplicaHarness harness = new ReplicaHarness(4);
 
   /** Host 1 gets no transfer message of {@link #HOST}. */
   private final SimulatedNetwork.Filter silentHostFilter =
@@ -258,15 +260,26 @@ class ChangeHistoryStatusTest {
         .isEqualTo(ChangeHistoryState.CHANGE_HISTORY_STATE_UNAVAILABLE);
   }
 
+  /** The other four members are in f + 1 domains. */
   @Test
-  @ExpectedFailure(
-      reason = "Only the missing block 100 has the digest of block 99",
-      messagePattern = "(?s).*copied sequences.*")
   void theBlocksThatNoLinkNamesAreCopied() {
+    harness = new ReplicaHarness(5);
     Set<Long> sequences = new TreeSet<>();
-    copyHistoryWithGaps(/* hasSilentHost= */ false, createGapFilter(100, sequences));
+    copyHistoryWithGaps(
+        /* hasSilentHost= */ false, createDenialFilter(100), createGapFilter(100, sequences));
 
     assertThat(sequences).contains(64L, 101L).as("copied sequences").contains(65L, 99L);
+  }
+
+  @Test
+  void noHostNamesABlockThatARestoreMayHaveDiscarded() {
+    harness = new ReplicaHarness(5);
+    harness.log.discardTimeMs = Long.MAX_VALUE;
+    Set<Long> sequences = new TreeSet<>();
+    copyHistoryWithGaps(
+        /* hasSilentHost= */ false, createDenialFilter(100), createGapFilter(100, sequences));
+
+    assertThat(sequences).contains(64L, 101L).doesNotContain(65L, 99L);
   }
 
   /** {@code wait}, {@code drain} and readiness apply {@link ChangeHistoryWait} to this status. */
@@ -325,6 +338,35 @@ class ChangeHistoryStatusTest {
           .toList()
           .forEach(harness::waitForCount);
     }
+  }
+
+  /**
+   * Sources are asked for another digest of {@code gapSequence}, so that they deny it themselves.
+   */
+  private SimulatedNetwork.Filter createDenialFilter(long gapSequence) {
+    ByteString unknownDigest = ByteString.copyFrom(new byte[32]);
+    AtomicReference<ChangePath> requestedPath = new AtomicReference<>();
+    return (from, to, channel, frame) -> {
+      if (channel != Channel.TRANSFER) {
+        return true;
+      }
+      TransferMessage original = Messages.parseTrusted(TransferMessage.parser(), frame);
+      TransferMessage.Builder message = original.toBuilder();
+      for (ChangePath.Builder path : message.getChangeRequestsBuilderList()) {
+        if (path.getSequence() == gapSequence && !path.getDigest().equals(unknownDigest)) {
+          requestedPath.set(path.build());
+          path.setDigest(unknownDigest);
+        }
+      }
+      message.getChangeRepliesBuilderList().stream()
+          .filter(reply -> reply.getPath().getDigest().equals(unknownDigest))
+          .forEach(reply -> reply.setPath(requestedPath.get()));
+      if (message.build().equals(original)) {
+        return true;
+      }
+      harness.sendMessage(from, to, channel, message.build());
+      return false;
+    };
   }
 
   /** No source has block {@code gapSequence}. The delivered ones are added to {@code sequences}. */

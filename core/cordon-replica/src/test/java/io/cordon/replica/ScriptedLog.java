@@ -49,6 +49,7 @@ public final class ScriptedLog {
   BiPredicate<Integer, Payload> filter = (host, payload) -> true;
 
   public long roundIntervalMs = 20;
+  long discardTimeMs;
   boolean halted;
   long restartView;
 
@@ -170,6 +171,9 @@ public final class ScriptedLog {
             .setCommitIndex(round)
             .setLogTimeMs(logTimeMs)
             .setActiveTimeMs(logTimeMs);
+    if (discardTimeMs != 0) {
+      update.getGlobalStateBuilder().setDiscardTimeMs(discardTimeMs);
+    }
     if (restartView != 0) {
       update.getGlobalStateBuilder().setRestartView(restartView);
     }

@@ -39,11 +39,13 @@ final class VectorFiles {
         directory.resolve(ReadmissionVectors.DIRECTORY_NAME),
         readmitted.identity,
         readmitted.vectors);
-    EpochEndVectors epochEnds = new EpochEndVectors();
-    writeDirectory(
-        directory.resolve(EpochEndVectors.DIRECTORY_NAME),
-        epochEnds.samples.keys.getIdentity(),
-        epochEnds.vectors);
+    for (boolean isUpgraded : List.of(false, true)) {
+      EpochEndVectors epochEnds = new EpochEndVectors(isUpgraded);
+      writeDirectory(
+          directory.resolve(epochEnds.getDirectoryName()),
+          epochEnds.samples.keys.getIdentity(),
+          epochEnds.vectors);
+    }
     ShardVectors shards = new ShardVectors();
     writeDirectory(
         directory.resolve(ShardVectors.DIRECTORY_NAME), shards.keys.getIdentity(), shards.vectors);

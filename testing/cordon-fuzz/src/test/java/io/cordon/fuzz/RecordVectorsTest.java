@@ -147,8 +147,11 @@ class RecordVectorsTest {
 
   @Test
   void aGenesisFileOfVersion5RejectsAForkFromBeforeAnIncreaseOfF() throws Exception {
-    for (RecordVectors.Vector vector : new EpochEndVectors().vectors) {
-      assertVerdict(createChecker("generated/" + EpochEndVectors.DIRECTORY_NAME), vector);
+    for (boolean isUpgraded : List.of(false, true)) {
+      EpochEndVectors epochEnds = new EpochEndVectors(isUpgraded);
+      for (RecordVectors.Vector vector : epochEnds.vectors) {
+        assertVerdict(createChecker("generated/" + epochEnds.getDirectoryName()), vector);
+      }
     }
   }
 

@@ -90,7 +90,10 @@ class SplitFaultTest {
     cluster.runSteps(
         () -> {
           cluster.splitUntil(stage);
+          long logTimeMs = cluster.getState().getLogTimeMs();
           cluster.eraseAndRestoreShards();
+          assertThat(cluster.getState().getGlobalState().getDiscardTimeMs())
+              .isGreaterThan(logTimeMs);
         });
     assertThat(cluster.getState().getShardCount()).isEqualTo(2);
   }

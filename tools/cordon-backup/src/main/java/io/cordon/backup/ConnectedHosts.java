@@ -65,7 +65,15 @@ public final class ConnectedHosts implements BackupHosts {
       Thread.sleep(BackupDownloader.RETRY_INTERVAL_MS);
       state = client.fetchStatus(QUERY_TIMEOUT_MS);
     }
-    start = createStart(state);
+    start = createStart(options.allowsStale() ? state : confirmEpoch(state));
+  }
+
+  private VerifiedState confirmEpoch(VerifiedState state) throws IOException {
+    try {
+      return calls.confirmEpoch(state, QUERY_TIMEOUT_MS);
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + "; --allow-stale accepts its state", e);
+    }
   }
 
   /** Accepts no cluster state before {@code start}. */

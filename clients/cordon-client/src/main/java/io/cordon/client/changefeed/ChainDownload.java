@@ -5,6 +5,7 @@ import io.cordon.client.Outcome;
 import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.PrecedingBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class ChainDownload {
 
   /** The highest block that exceeded {@link #maxRetainedBytes}, and must be fetched again. */
   private long lastDroppedSequence;
+
+  /** The blocks up to this one precede a gap, and are fetched before any later one. */
+  private long precedingSequence;
 
   private ObjectCursor cursor;
 
@@ -57,12 +61,15 @@ final class ChainDownload {
 
   /** Starts at the last known block that is near enough to be kept, or else at the nearest one. */
   ChangePath getNextPath() {
+    long maxSequence = cursor.sequence() + ChangeChains.SKIP_FACTOR;
+    if (cursor.sequence() < precedingSequence) {
+      maxSequence = Math.min(maxSequence, precedingSequence);
+    }
     Map.Entry<Long, ByteString> start =
         cursor.sequence() < lastDroppedSequence
             ? unfetchedDigests.firstEntry()
             : Objects.requireNonNullElse(
-                unfetchedDigests.floorEntry(cursor.sequence() + ChangeChains.SKIP_FACTOR),
-                unfetchedDigests.firstEntry());
+                unfetchedDigests.floorEntry(maxSequence), unfetchedDigests.firstEntry());
     return ChangePath.newBuilder()
         .setObject(head.object())
         .setSequence(start.getKey())
@@ -70,6 +77,20 @@ final class ChainDownload {
         .setAfterSequence(cursor.sequence())
         .setAfterTimeMs(cursor.digest().isEmpty() ? cursor.watermarkMs() : 0)
         .build();
+  }
+
+  /**
+   * Returns whether the download continues with the blocks before the one that {@code failed}
+   * lacks.
+   */
+  boolean tryContinueBeforeGap(PathFetch failed) {
+    if (!(failed.findPrecedingBlock(head.lastChangeTimeMs()).orElse(null)
+        instanceof PrecedingBlock block)) {
+      return false;
+    }
+    precedingSequence = block.getSequence();
+    unfetchedDigests.putIfAbsent(block.getSequence(), block.getDigest());
+    return true;
   }
 
   /** Takes the verified start of the next path. Of a distant block it keeps only the digest. */

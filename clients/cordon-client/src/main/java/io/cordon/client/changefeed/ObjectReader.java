@@ -109,6 +109,8 @@ final class ObjectReader {
       fetch = null;
       failedFetch = null;
       stalledMs = 0;
+    } else if (fetch != null && fetch.hasFailed() && chain.tryContinueBeforeGap(fetch)) {
+      fetch = null;
     } else if (fetch != null && fetch.hasFailed()) {
       failedFetch = fetch;
       fetch = null;

@@ -2,14 +2,17 @@ package io.cordon.client.changefeed;
 
 import io.cordon.client.Outcome;
 import io.cordon.protocol.ChangeChains;
+import io.cordon.protocol.PrecedingBlocks;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeBlocks;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.PrecedingBlock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class PathFetch {
   private final Set<Integer> askedHosts = new HashSet<>();
   private final Set<Integer> pendingHosts = new HashSet<>();
   private final Set<Integer> lackingHosts = new HashSet<>();
+  private final PrecedingBlocks precedingBlocks = new PrecedingBlocks();
   private @Nullable Deque<Integer> unaskedHosts;
   private List<ChangeBlock> blocks = List.of();
   private int lastAskedHost = -1;
@@ -104,6 +108,16 @@ final class PathFetch {
         > roster.getMaxFaulty();
   }
 
+  /** Returns the nearest block before the missing one, if it is within the path's bounds. */
+  Optional<PrecedingBlock> findPrecedingBlock(long chainTimeMs) {
+    return precedingBlocks
+        .findBlock(receipt.state().getRoster(), path.getSequence(), chainTimeMs)
+        .filter(
+            block ->
+                block.getSequence() > path.getAfterSequence()
+                    && block.getLogTimeMs() > path.getAfterTimeMs());
+  }
+
   String describeFailure() {
     String lacking =
         "%d of %d hosts say that they lack block %d"
@@ -128,6 +142,7 @@ final class PathFetch {
     pendingHosts.remove(host);
     if (reply.getBlocksCount() == 0) {
       lackingHosts.add(host);
+      precedingBlocks.addReply(host, reply);
       ranking.recordFailure(path.getObject(), host);
     } else if (blocks.isEmpty()) {
       blocks = ChangeChains.verifyBlocks(path, reply);

@@ -14,7 +14,7 @@ import java.util.Objects;
  * must each have recently reported no later one. A certificate needs only f + 1 domains, and those
  * can all be hostile if f has risen in an epoch that the client does not know.
  */
-final class EpochConfirmation {
+public final class EpochConfirmation {
   /** The periodic state queries reach every domain well within half of this. */
   static final long REPORT_LIFETIME_MS = 600_000;
 
@@ -26,14 +26,17 @@ final class EpochConfirmation {
   /** The log time that enough domains have reached without a later epoch. */
   private long confirmedLogTimeMs = Long.MIN_VALUE;
 
-  EpochConfirmation(ClusterIdentity cluster) {
+  public EpochConfirmation(ClusterIdentity cluster) {
     this.cluster = cluster;
   }
 
   /** Records the epoch and log time that {@code host} itself has sent. */
-  void addReport(Roster roster, int host, long epoch, long logTimeMs) {
+  public void addReport(Roster roster, int host, long epoch, long logTimeMs) {
     if (roster.isActiveHost(host)) {
       reportsByDomain.put(roster.getDomainOf(host), new Report(host, epoch, logTimeMs));
+    }
+    if (!EpochTransition.requiresQuorum(cluster, roster)) {
+      return;
     }
     roster.getActiveDomains().stream()
         .map(reportsByDomain::get)
@@ -46,16 +49,16 @@ final class EpochConfirmation {
         .ifPresent(timeMs -> confirmedLogTimeMs = Math.max(confirmedLogTimeMs, timeMs));
   }
 
-  boolean isConfirmed(long logTimeMs) {
-    return isConfirmedSince(logTimeMs - REPORT_LIFETIME_MS);
+  public boolean isConfirmed(Roster roster, long logTimeMs) {
+    return isConfirmedSince(roster, logTimeMs - REPORT_LIFETIME_MS);
   }
 
-  boolean needsReports(long logTimeMs) {
-    return !isConfirmedSince(logTimeMs - REPORT_LIFETIME_MS / 2);
+  boolean needsReports(Roster roster, long logTimeMs) {
+    return !isConfirmedSince(roster, logTimeMs - REPORT_LIFETIME_MS / 2);
   }
 
   /** Returns the domains without a report that would end {@link #needsReports}. */
-  List<Integer> listMissingDomains(Roster roster, long logTimeMs) {
+  public List<Integer> listMissingDomains(Roster roster, long logTimeMs) {
     return roster.getActiveDomains().stream()
         .filter(
             domain ->
@@ -66,8 +69,8 @@ final class EpochConfirmation {
   }
 
   /** Where f + 1 domains end an epoch, they can also certify a membership of only themselves. */
-  private boolean isConfirmedSince(long logTimeMs) {
-    return !EpochTransition.requiresQuorum(cluster) || confirmedLogTimeMs >= logTimeMs;
+  private boolean isConfirmedSince(Roster roster, long logTimeMs) {
+    return !EpochTransition.requiresQuorum(cluster, roster) || confirmedLogTimeMs >= logTimeMs;
   }
 
   private static boolean confirmsRoster(Report report, Roster roster) {

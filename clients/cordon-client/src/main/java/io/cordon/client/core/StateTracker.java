@@ -106,7 +106,7 @@ final class StateTracker {
   /** Returns null if receipts for a request that is sent now can be verified. */
   @Nullable String findStaleReason() {
     String reason = findStateError();
-    return reason != null || confirmation.isConfirmed(getLogTimeMs())
+    return reason != null || confirmation.isConfirmed(getRoster(), getLogTimeMs())
         ? reason
         : "too few domains have answered to confirm that the client knows the latest epoch";
   }
@@ -183,10 +183,12 @@ final class StateTracker {
 
   void onReply(int host, ManagerMessage message) {
     long nowMs = environment.getMonotonicTimeMs();
-    if (message.hasAuditResult() && state != null && confirmation.needsReports(getLogTimeMs())) {
+    if (message.hasAuditResult()
+        && state != null
+        && confirmation.needsReports(getRoster(), getLogTimeMs())) {
       AuditResult result = message.getAuditResult();
       confirmation.addReport(state.getRoster(), host, result.getEpoch(), result.getLogTimeMs());
-      if (!confirmation.needsReports(getLogTimeMs())) {
+      if (!confirmation.needsReports(getRoster(), getLogTimeMs())) {
         stateListener.run();
       } else if (result.getEpoch() > state.getRoster().getEpoch()) {
         requestRefresh();
@@ -280,7 +282,7 @@ final class StateTracker {
   /** The reply to an empty audit is small, and has the host's epoch. */
   private void requestConfirmations(VerifiedState newest) {
     long nowMs = environment.getMonotonicTimeMs();
-    if (confirmation.needsReports(getLogTimeMs())
+    if (confirmation.needsReports(newest.getRoster(), getLogTimeMs())
         && nowMs >= nextConfirmationMs
         && !isOutsideViewWindow(newest)) {
       nextConfirmationMs = nowMs + CONFIRMATION_INTERVAL_MS;

@@ -78,7 +78,7 @@ public record ChangeContext(
         state.roster.getActiveDomains().stream()
             .filter(domain -> state.domains.get(domain).getLastHeardMs() >= minHeardMs)
             .toList(),
-        EpochTransition.requiresQuorum(state.cluster),
+        EpochTransition.requiresQuorum(state.cluster, state.roster),
         InitialShard.getMaxShardCount(state.cluster.getGenesis()));
   }
 

@@ -50,6 +50,7 @@ final class Restoration {
   void restoreShard(GroupState group, ByteString stateRoot) {
     viewChanges.removeMembers(group, _ -> true, Cause.CAUSE_OPERATOR);
     viewChanges.cancelCandidates(group, _ -> true);
+    state.recordDiscard();
     group.formerMembers.clear();
     group.formerLearners.clear();
     group.penalties.clear();

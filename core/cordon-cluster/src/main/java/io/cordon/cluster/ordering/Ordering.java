@@ -350,6 +350,7 @@ public final class Ordering {
 
   /** Orders the entry that abandons {@code height}. */
   public void orderAbandonment(GroupState group, long height, boolean abandonsRange) {
+    state.recordDiscard();
     orderEmptyBatch(
         group, OrderEntry.newBuilder().setAbandonedHeight(height).setAbandonsRange(abandonsRange));
   }

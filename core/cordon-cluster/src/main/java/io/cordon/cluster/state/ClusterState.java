@@ -247,6 +247,14 @@ public final class ClusterState {
     return progress.getActiveMs();
   }
 
+  /** Records that hosts can store change blocks, up to the present, that are on no chain. */
+  public void recordDiscard() {
+    if (isEnabled(ProtocolFeature.DISCARD_TIME)) {
+      operators.setDiscardTimeMs(getLogTimeMs());
+      changes.markGlobalStateChanged();
+    }
+  }
+
   public long getLogTimeMs() {
     return progress.getLogTimeMs();
   }
@@ -395,6 +403,7 @@ public final class ClusterState {
             .setService(configs.getCurrent().getService())
             .setTimeUnconfirmed(progress.getTimeUnconfirmed())
             .setRestartView(progress.getRestartView())
+            .setDiscardTimeMs(operators.getDiscardTimeMs())
             .addAllDowntimes(progress.getDowntimesList())
             .addAllFrozenShards(operators.getFrozenShardsList())
             .addAllSplitRequests(operators.getSplitRequestsList())

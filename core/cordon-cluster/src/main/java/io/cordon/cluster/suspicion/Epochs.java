@@ -7,6 +7,7 @@ import io.cordon.cluster.proto.Accusation;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
+import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.Cause;
@@ -29,12 +30,21 @@ public final class Epochs {
     this.suspicion = suspicion;
   }
 
+  /** Returns whether f + 1 domains end the epoch, although the protocol version has a quorum. */
+  public boolean lacksQuorumRule() {
+    return state.isEnabled(ProtocolFeature.LATER_QUORUM_EPOCH_ENDS)
+        && !EpochTransition.requiresQuorum(state.cluster, state.roster);
+  }
+
   public void startEpoch(Membership.Builder membership, Cause cause) {
     checkInvariant(
         !state.changes.update.hasMembership(),
         "commit %d ends two epochs",
         state.progress.getCommitIndex());
     Roster previous = state.roster;
+    if (lacksQuorumRule()) {
+      membership.setQuorumEndsEpoch(true);
+    }
     Roster roster = new Roster(membership.setEpoch(previous.getEpoch() + 1).build());
     state.roster = roster;
     state.extendToRoster();

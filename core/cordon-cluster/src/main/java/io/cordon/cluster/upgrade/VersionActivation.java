@@ -5,10 +5,12 @@ import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.ServiceHistory;
+import io.cordon.cluster.suspicion.Epochs;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.ProtocolFeature;
+import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Payload;
@@ -73,11 +75,26 @@ public final class VersionActivation {
     ConfirmedHolders.recordActivation(state, previousVersion);
     ServiceHistory.recordActivation(state, previousVersion);
     upgradeContainment();
+    // The earlier rules have not recorded their restores.
+    state.recordDiscard();
     state.progress.setFirstUpgradedRound(highestRound + DESCENT_ROUNDS);
     state.groups.forEach(group -> group.tallies.removeExpired(Long.MAX_VALUE));
     state.changes.markGlobalStateChanged();
     state.changes.placementRequired = true;
     return true;
+  }
+
+  /**
+   * Starts an epoch that a quorum must end, so that anchors have that rule before f next rises. It
+   * waits until the commits have passed the blocks of old builds.
+   */
+  public void stateQuorumRule(Epochs epochs, List<DomainBlock> blocks) {
+    if (epochs.lacksQuorumRule()
+        && !state.changes.update.hasMembership()
+        && blocks.stream()
+            .anyMatch(block -> block.round() >= state.progress.getFirstUpgradedRound())) {
+      epochs.startEpoch(state.roster.getMembership().toBuilder(), Cause.CAUSE_OPERATOR);
+    }
   }
 
   /**

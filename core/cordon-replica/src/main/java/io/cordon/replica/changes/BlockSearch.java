@@ -1,6 +1,7 @@
 package io.cordon.replica.changes;
 
 import io.cordon.protocol.LocalClusterState;
+import io.cordon.protocol.PrecedingBlocks;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ChangePath;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class BlockSearch {
 
   final ChangePath path;
   final long startTimeMs;
+  final PrecedingBlocks precedingBlocks = new PrecedingBlocks();
   private final int localHost;
   private final Set<Integer> lackingHosts = new TreeSet<>();
   private final Set<Integer> askedHosts = new TreeSet<>();

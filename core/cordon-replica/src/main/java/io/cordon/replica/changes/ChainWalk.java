@@ -5,6 +5,7 @@ import io.cordon.protocol.ChangeChains;
 import io.cordon.protocol.proto.ChangeBlock;
 import io.cordon.protocol.proto.ChangeHead;
 import io.cordon.protocol.proto.ChangePath;
+import io.cordon.protocol.proto.PrecedingBlock;
 import io.cordon.replica.execution.ExecutionPipeline;
 import java.util.Map;
 import java.util.Objects;
@@ -56,7 +57,9 @@ final class ChainWalk {
   /** The pass has found every block between this one and the position. */
   Position segmentStart = new Position(0, ByteString.EMPTY, 0);
 
-  /** By sequence, the blocks that the head, and the blocks on the paths to gaps, name. */
+  /**
+   * By sequence, the blocks that the head, the blocks on the paths to gaps, or f + 1 domains name.
+   */
   final TreeMap<Long, Position> linkTargets = new TreeMap<>();
 
   /** Whether a pass has ended, and the host has lacked no block but the gaps since. */
@@ -123,6 +126,12 @@ final class ChainWalk {
     skippedGap = null;
     search = null;
     hasUndecidedGap = false;
+  }
+
+  void addLinkTarget(PrecedingBlock block) {
+    linkTargets.put(
+        block.getSequence(),
+        new Position(block.getSequence(), block.getDigest(), block.getLogTimeMs()));
   }
 
   void addLinkTargets(ChangeBlock block) {

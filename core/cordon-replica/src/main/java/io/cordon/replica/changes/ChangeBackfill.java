@@ -105,6 +105,7 @@ final class ChangeBackfill {
       lastFailuresMsByHost.put(host, nowMs);
     }
     search.recordAnswer(host, reply.getLacksBlock());
+    search.precedingBlocks.addReply(host, reply.getBlocks());
     if (reply.getLacksBlock()
         && walk.gapSourcesBySequence.get(search.path.getSequence()) instanceof Set<Integer> hosts) {
       hosts.remove(host);
@@ -381,6 +382,10 @@ final class ChangeBackfill {
       Roster roster = context.clusterState.getRoster();
       walk.gapSourcesBySequence.put(
           gap.sequence(), new TreeSet<>(search.streamPossibleSources(roster).boxed().toList()));
+      search
+          .precedingBlocks
+          .findBlock(roster, gap.sequence(), gap.timeMs())
+          .ifPresent(walk::addLinkTarget);
       skipGap(walk, gap, walk.createPath(walk.segmentStart, gap.sequence(), /* afterTimeMs= */ 0));
     } else if (isDenied
         || (walk.checked
@@ -397,8 +402,8 @@ final class ChangeBackfill {
   }
 
   /**
-   * Continues at the nearest block before {@code gap} that a link names, because a consumer can
-   * reach that one too. Those links are in the local blocks of {@code path}.
+   * Continues at the nearest block before {@code gap} that a link or f + 1 domains name, because a
+   * consumer can reach that one too. Those links are in the local blocks of {@code path}.
    */
   private void skipGap(ChainWalk walk, Position gap, ChangePath path) {
     walk.reading = true;

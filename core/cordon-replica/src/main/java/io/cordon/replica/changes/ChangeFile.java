@@ -174,12 +174,7 @@ final class ChangeFile {
         spans.add(span);
       }
     }
-    // No element equals the key, so the search ends before the object's first span.
-    int firstRow =
-        -1
-            - Collections.binarySearch(
-                index.getObjectsList(), object, (element, key) -> element < key ? -1 : 1);
-    for (int row = firstRow;
+    for (int row = findFirstRow(object);
         row < index.getObjectsCount() && index.getObjects(row) == object;
         row++) {
       if (index.getFirstSequences(row) <= sequence && sequence <= index.getLastSequences(row)) {
@@ -192,6 +187,31 @@ final class ChangeFile {
       }
     }
     return spans;
+  }
+
+  /** Returns the highest sequence of the object's blocks that is below {@code sequence}, or 0. */
+  long findSequenceBefore(int object, long sequence) {
+    long nearest = 0;
+    for (ChangeSpan.Builder span : unsealedSpansByObject.getOrDefault(object, List.of())) {
+      if (span.getFirstSequence() < sequence) {
+        nearest = Math.max(nearest, Math.min(span.getLastSequence(), sequence - 1));
+      }
+    }
+    for (int row = findFirstRow(object);
+        row < index.getObjectsCount() && index.getObjects(row) == object;
+        row++) {
+      if (index.getFirstSequences(row) < sequence) {
+        nearest = Math.max(nearest, Math.min(index.getLastSequences(row), sequence - 1));
+      }
+    }
+    return nearest;
+  }
+
+  /** No element equals the key, so the search ends before the object's first span. */
+  private int findFirstRow(int object) {
+    return -1
+        - Collections.binarySearch(
+            index.getObjectsList(), object, (element, key) -> element < key ? -1 : 1);
   }
 
   /** Returns the ranges of all spans, for each object in the order of their creation. */

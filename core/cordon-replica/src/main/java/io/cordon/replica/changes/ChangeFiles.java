@@ -285,9 +285,15 @@ final class ChangeFiles {
    * empty result means that the host lacks the first block; if that is unknown, it throws.
    */
   ChangeBlocks readPath(ChangePath path, List<ChangeRun> unwrittenRuns) throws IOException {
-    return ChangeBlocks.newBuilder()
-        .addAllBlocks(readBlocks(path, unwrittenRuns, ChangeChains::continuePath))
-        .build();
+    ChangeBlocks.Builder reply =
+        ChangeBlocks.newBuilder()
+            .addAllBlocks(readBlocks(path, unwrittenRuns, ChangeChains::continuePath));
+    if (reply.getBlocksCount() == 0 && !ChangeChains.isEmpty(path)) {
+      try (StoreFiles store = openStore()) {
+        PrecedingBlockReader.readBlock(store, files, path).ifPresent(reply::setPreceding);
+      }
+    }
+    return reply.build();
   }
 
   /**

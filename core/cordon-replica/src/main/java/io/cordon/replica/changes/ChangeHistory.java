@@ -186,7 +186,24 @@ public final class ChangeHistory {
     store.readPath(
         source,
         path,
-        reply -> callback.accept(reply.filter(blocks -> !behind || blocks.getBlocksCount() > 0)));
+        reply ->
+            callback.accept(
+                reply
+                    .filter(blocks -> !behind || blocks.getBlocksCount() > 0)
+                    .map(this::confirmPrecedingBlock)));
+  }
+
+  /** The files also keep the blocks of discarded heights, so only a later block is named. */
+  private ChangeBlocks confirmPrecedingBlock(ChangeBlocks blocks) {
+    if (!blocks.hasPreceding()) {
+      return blocks;
+    }
+    ChangeBlocks.Builder reply = blocks.toBuilder();
+    reply.getPrecedingBuilder().setKnownTimeMs(context.clusterState.getLogTimeMs());
+    return blocks.getPreceding().getLogTimeMs()
+            > context.clusterState.getGlobalState().getDiscardTimeMs()
+        ? reply.build()
+        : reply.clearPreceding().build();
   }
 
   /** Only a host that holds the object may read its changes. */

@@ -341,7 +341,7 @@ public record ChangeChecks(boolean force) {
             state.getLogTimeMs()),
         shards,
         runningDomains,
-        EpochTransition.requiresQuorum(cluster),
+        EpochTransition.requiresQuorum(cluster, roster),
         InitialShard.getMaxShardCount(cluster.getGenesis()));
   }
 }

@@ -37,6 +37,15 @@ public record StatusQueries(CordonClient client) {
     }
     long nowMs = client.getLogTimeMs();
     long clockOffsetMs = System.currentTimeMillis() - nowMs;
+    // An old state is a problem already.
+    if (state != null && state.isRecent(cluster.getParameters(), nowMs)) {
+      try {
+        state = client.getMaintenanceCalls().confirmEpoch(state, timeoutMs);
+        nowMs = Math.max(nowMs, state.getLogTimeMs());
+      } catch (IOException e) {
+        stateError = String.valueOf(e.getMessage());
+      }
+    }
     Map<Integer, HostStatus> statuses = client.queryHosts(timeoutMs);
     ObjectNode report =
         new StatusReport(cluster, state, statuses).buildReport(stateError, nowMs, object);

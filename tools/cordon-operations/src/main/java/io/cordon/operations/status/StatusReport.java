@@ -87,7 +87,7 @@ final class StatusReport {
   /**
    * Builds the report once.
    *
-   * @param stateError why there is no certified state, if there is none
+   * @param stateError why there is no certified state or its epoch is unconfirmed, or else empty
    * @param selectedObject the only object to list, or null for all
    */
   ObjectNode buildReport(String stateError, long nowMs, @Nullable Integer selectedObject) {
@@ -102,9 +102,10 @@ final class StatusReport {
             .put("max_faulty_domains", roster.getMaxFaulty())
             .put("domain_quorum", roster.getQuorum());
     ArrayNode groups = Json.createObject().arrayNode();
-    if (state == null) {
+    if (state == null || !stateError.isEmpty()) {
       problems.add(stateError);
-    } else {
+    }
+    if (state != null) {
       report
           .put("commit_index", state.getStatement().getCommitIndex())
           .put("log_time_ms", state.getLogTimeMs())
