@@ -50,8 +50,20 @@ After a `set_service` back to 25.0.3, each host had made its copy, of 178 MB, an
 
 **Cost.** About 200 MB on each host for each build. A security update reaches the jar only with `set_service`. The digest omits the JDK's native libraries.
 
+## The log names the build of an upgraded cluster
+
+A version that an earlier release activated names no build. The activation of protocol version 6 cannot choose one: it sees the blocks of only f + 1 domains, of which f can lie.
+So each host reports its installed build every 2 s while none is named (`JdkReporter`). The log names a build once all running hosts of Q domains have reported it (`JdkElection`), in a new configuration.
+
+| rule | verdict |
+|---|---|
+| Each validator reports its own build | Not built. The other hosts of its domain can have another, and would all stop. |
+| The build of the most domains | Not built. It can stop more than f domains, and so the cluster, without an operator's decision. |
+| **Q domains, with all their running hosts** | Built. If the reports are true, at most f domains stop. Hostile domains can help to name a build that only f + 1 correct ones have, but only if the correct ones differ. |
+
+`ContainmentVersionTest.theLogNamesTheJdkOfAQuorumOfDomains` covers five mixtures.
+
 ## What remains
 
-- A version that an earlier release activated names no build until `set_service`. The activation of protocol version 6 cannot choose one: it sees the blocks of only f + 1 domains, of which f can lie.
-  Left to try: domains report their builds to the log, which names one that Q of them have.
+- No build is named while none has Q domains, or in the first seconds after the upgrade. Every choice would then stop more than f domains.
 - Operators who list several builds, as two architectures need, vouch that they agree.

@@ -39,6 +39,7 @@ import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.cluster.upgrade.CapacityUpgrade;
+import io.cordon.cluster.upgrade.JdkElection;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
@@ -388,6 +389,7 @@ public final class ClusterStateMachine {
     payload
         .getMemoryReportsList()
         .forEach(report -> hostSelector.applyMemoryReport(domain, report));
+    payload.getJdkReportsList().forEach(report -> JdkElection.applyReport(state, domain, report));
     payload
         .getClockAheadReportsList()
         .forEach(ahead -> timeConfirmation.applyReport(domain, ahead));

@@ -9,6 +9,7 @@ import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
+import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.OperatorChange;
 import io.cordon.protocol.proto.OrderEntry;
@@ -92,6 +93,42 @@ class ContainmentVersionTest {
     LogDriver driver = createDriver(protocolVersion, digestLength, containmentVersion);
     driver.orderBatch(0);
     assertThat(driver.findEntry(0, 1).getIsolatesRequests()).isEqualTo(expected);
+  }
+
+  /** The digits are the builds of the four domains' hosts, and Q is 3. */
+  @ParameterizedTest
+  @CsvSource({"1111, 1", "2111, 1", "2122, 2", "1122, 0", "1123, 0"})
+  void theLogNamesTheJdkOfAQuorumOfDomains(String builds, int expectedBuild) {
+    LogDriver driver =
+        createDriver(/* protocolVersion= */ 5, DIGEST_LENGTH, /* containmentVersion= */ 3);
+    activateVersion(driver);
+    Roster roster = driver.clusterState.getRoster();
+    for (int domain : roster.getActiveDomains()) {
+      // No domain can report another's hosts.
+      for (int host = 0; host < roster.getHostCount(); host++) {
+        driver
+            .getPayload(domain)
+            .addJdkReportsBuilder()
+            .setHost(host)
+            .setDigest(createDigest(builds.charAt(domain) - '0'));
+        driver.applyCommit();
+      }
+    }
+    driver.orderBatch(0);
+
+    ExecutionConfig config = driver.clusterState.getClients().getConfig();
+    assertThat(config.getService().getJdkDigestsList())
+        .isEqualTo(expectedBuild == 0 ? List.of() : List.of(createDigest(expectedBuild)));
+    assertThat(driver.clusterState.getGlobalState().getService()).isEqualTo(config.getService());
+    assertThat(driver.entries.getLast().getConfigDigest())
+        .isEqualTo(MessageDigests.hashConfig(config));
+    ConfigReplay replay = new ConfigReplay(driver.cluster.getIdentity());
+    driver.records.forEach(replay::applyRecord);
+    assertThat(replay.buildConfig()).isEqualTo(config);
+  }
+
+  private static ByteString createDigest(int build) {
+    return ByteString.copyFromUtf8(Integer.toString(build).repeat(DIGEST_LENGTH));
   }
 
   private static void activateVersion(LogDriver driver) {

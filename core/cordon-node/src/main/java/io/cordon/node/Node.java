@@ -162,6 +162,7 @@ public final class Node implements EventHandler {
     evidenceRepair.start();
     drain.start();
     clockMonitor.start();
+    new JdkReporter(context, clusterState, services, feed::submitPayload).start();
     stallMonitor.start();
     floods.start();
     new AbuseReporter(clusterState, feed::submitPayload)

@@ -142,7 +142,8 @@ public final class PayloadLimits {
               EnumSet.of(
                   PayloadSection.BUNDLES,
                   PayloadSection.BUNDLE_VOTES,
-                  PayloadSection.ABUSE_REPORTS))) {
+                  PayloadSection.ABUSE_REPORTS,
+                  PayloadSection.JDK_REPORTS))) {
         byteCount +=
             released.getQuota(section, roster) * (section.getMaxRecordBytes() + FRAMING_BYTES);
       }

@@ -137,7 +137,7 @@ public enum ProtocolFeature {
   /** The global state has the log time of the last restore or abandonment. */
   DISCARD_TIME(6),
 
-  /** New heights of a jar run under the current containment version. */
+  /** New heights of a jar run under the current containment version, and on a named JDK. */
   CURRENT_CONTAINMENT(6),
 
   /** Responders can quarantine hosts, and registrars can enrol and revoke pharmacies. */

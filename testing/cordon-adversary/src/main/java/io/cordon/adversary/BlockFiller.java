@@ -20,6 +20,7 @@ import io.cordon.protocol.proto.Corroboration;
 import io.cordon.protocol.proto.DrainRequest;
 import io.cordon.protocol.proto.HeaderMarker;
 import io.cordon.protocol.proto.HostReport;
+import io.cordon.protocol.proto.JdkReport;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.MemoryReport;
@@ -162,6 +163,8 @@ final class BlockFiller extends ForwardingLogApplication {
               .setDomain(victim.getDomain())
               .setAbuse(Abuse.ABUSE_FLOODING)
               .build();
+      case JDK_REPORTS ->
+          JdkReport.newBuilder().setHost(attack.host().host()).setDigest(drawDigest()).build();
       case CLOCK_REPORTS -> true;
       case CHANGE_FRAGMENTS -> createChangeFragment();
     };
