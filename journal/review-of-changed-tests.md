@@ -45,7 +45,7 @@ The reviewer is a model that wrote none of these tests or arguments. It read the
 
 ## Arguments that a known issue has no fix
 
-*Rejected* means that the reviewer sees a fix, on paper, which nobody has tried.
+*Rejected* means that the reviewer saw a fix, on paper. All five have since been built, and each linked entry has what remains.
 
 | issue | verdict | reason or fix |
 |---|---|---|

@@ -47,12 +47,22 @@ A jar runs in a child JVM, so no trace names `BatchExecutor`, and changes of the
 One jar ran its 23 cases on the jars of the real 0.5.0 and on this build, under seven combinations of rules and containment version. Only the cases of 0.3.0 and 0.2.0 that the hook translates differed, and those that return a random number under containment version 0.
 `aReplayShowsTheFramesOfRelease05` keeps the checksums.
 
+## The inner frames of 0.3.0 and 0.2.0
+
+A reviewer, a model, rejected the argument that these had no fix. One jar then ran its 23 cases on the jars of both real releases.
+
+- Under containment version 1, seven cases differed from 0.3.0, all in Cordon's frames above the jar's. `LegacyInnerFrames` maps ranges of today's lines to the old ones, and all 23 are now equal.
+- Under version 0, the heights of both releases are alike. A replay shows the frames of 0.2.0, and `LegacyReplay` tries those of 0.3.0 if the signed header differs. A constructor has those of 0.3.0.
+
+The mode of a call is applied in three lines of `MeteredService` that replace three others, because its line numbers are in the traces of 0.5.0.
+`aReplayShowsTheInnerFramesOfReleases02And03` has the real releases' checksums.
+
 ## What remains
 
 - In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
 - Traces in calls other than `execute` and the initializers keep some of today's line numbers. So does an exception inside a `StackWalker`'s consumer have other frames.
 - An update of the JDK changes the lines of its frames, as it did under 0.4.0.
-- Up to 0.3.0: Cordon's frames above the jar's outermost, as of a refused call, a missing class or `flatMap`. A table like that of `LegacyFrames` is left to try, from a build of each release.
-  A translated frame of a walk has no method type or bytecode index.
+- Up to 0.3.0, a translated frame of a walk has no method type or bytecode index, and under containment version 0 a class that no longer exists is not reported.
 - In a replay, the spliterator of a walk has other characteristics.
-- Under containment version 0: the traces of 0.3.0, whose heights do not differ from those of 0.2.0, and those of a constructor up to 0.3.0.
+- A constructor's trace under 0.2.0. It had every frame of the call that first scanned the directory of jars, which can be a status query, a replay or a request. The jar is constructed once, before any signed header is known.
+- A copy of 0.3.0 that signed nothing for a height under containment version 0 replays it with the frames of 0.2.0.

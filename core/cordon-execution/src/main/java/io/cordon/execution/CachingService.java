@@ -44,7 +44,10 @@ public interface CachingService extends Service {
     OPTIMIZED_CALL_HASH,
 
     /** That hash has worked in the initializers, and throws in the call. */
-    OPTIMIZED_INITIALIZER_HASH;
+    OPTIMIZED_INITIALIZER_HASH,
+
+    /** Under containment version 0, stacks have the frames of release 0.3.0, and not of 0.2.0. */
+    RELEASE_0_3_FRAMES;
 
     public boolean optimizesCallHash() {
       return this == OPTIMIZED_STRING_HASH || this == OPTIMIZED_CALL_HASH;

@@ -2,6 +2,7 @@ package io.cordon.execution;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -27,7 +28,8 @@ public final class LegacyReplay<T> {
     DEPTH_LIMIT_EXCEEDED,
     OPTIMIZED_CALL_HASH,
     OPTIMIZED_INITIALIZER_HASH,
-    OPTIMIZED_STRING_HASH
+    OPTIMIZED_STRING_HASH,
+    RELEASE_0_3_FRAMES
   }
 
   private final Service service;
@@ -64,15 +66,17 @@ public final class LegacyReplay<T> {
     if (contradictsSignature.test(executed)) {
       executed = executeVariants(_ -> Variant.RAISED_STEP_LIMIT);
     }
+    if (containmentVersion == 0 && contradictsSignature.test(executed)) {
+      executed = executeVariants(_ -> Variant.RELEASE_0_3_FRAMES);
+    }
     if (contradictsSignature.test(executed)) {
       executed = optimizeStringHash(firstReplay, Variant.UNCHANGED, Variant.OPTIMIZED_CALL_HASH);
     }
     if (contradictsSignature.test(executed)) {
       executed = optimizeInitializers();
     }
-    Variant[] variants = Variant.values();
-    for (int variantIndex = 1; variantIndex < variants.length; variantIndex++) {
-      Variant variant = variants[variantIndex];
+    for (Variant variant :
+        EnumSet.range(Variant.RAISED_STEP_LIMIT, Variant.OPTIMIZED_STRING_HASH)) {
       for (int index = 0; index < callCount && canContinue(executed); index++) {
         int changedIndex = index;
         executed = executeVariants(call -> call == changedIndex ? variant : Variant.UNCHANGED);
@@ -155,6 +159,7 @@ public final class LegacyReplay<T> {
             case OPTIMIZED_CALL_HASH -> ReplayMode.OPTIMIZED_CALL_HASH;
             case OPTIMIZED_INITIALIZER_HASH -> ReplayMode.OPTIMIZED_INITIALIZER_HASH;
             case OPTIMIZED_STRING_HASH -> ReplayMode.OPTIMIZED_STRING_HASH;
+            case RELEASE_0_3_FRAMES -> ReplayMode.RELEASE_0_3_FRAMES;
             default -> ReplayMode.DEFAULT;
           };
       return jarService.selectMode(mode).executeWithRetry(context, payload, prepareRetry);

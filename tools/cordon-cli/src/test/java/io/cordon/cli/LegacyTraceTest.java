@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
+import io.cordon.execution.CachingService;
+import io.cordon.execution.CachingService.ReplayMode;
 import io.cordon.execution.RuleSet;
 import io.cordon.manager.ServiceCatalog;
 import io.cordon.manager.ServiceJar;
@@ -83,6 +85,21 @@ class LegacyTraceTest {
       walker      | 92fc4544 | c2d9cc63
       """;
 
+  private static final String INNER_FRAME_CHECKSUMS =
+      """
+      forbidden  | 56fee8f4 | b929ba60 | b104c0ff
+      clock      | c692a6cd | c068fe5e | 8e279294
+      reflection | be93af00 |          |
+      handle     | 9f6fc26f |          |
+      instance   | db6c915b |          |
+      stream     | dd21b4a5 | 69e45593 | 0de9ee93
+      class      | d798ab93 | 664a6402 | 04e51d2a
+      map        | a6afc26f | ff3e3127 | a41923d3
+      """;
+
+  private static final String MANAGER_FRAMES_PATTERN =
+      "(?s)\\tat io.cordon.execution.ServiceCall.*";
+
   private static final ServiceContext CONSTANT_CONTEXT =
       (ServiceContext)
           Proxy.newProxyInstance(
@@ -129,6 +146,27 @@ class LegacyTraceTest {
     assertChecksum(service, "superclass", "49e9d607");
     assertChecksum(service, "deep", "9eb3de19");
     assertChecksum(service, "null", "6ee0f588");
+  }
+
+  /**
+   * The checksums are those of 0.3.0 under containment versions 1 and 0, and of 0.2.0. Under
+   * version 0 they end before the manager's frames.
+   */
+  @Test
+  void aReplayShowsTheInnerFramesOfReleases02And03() throws IOException {
+    Service version1 = loadService(/* containmentVersion= */ 1, RuleSet.RELEASE_0_3);
+    CachingService release02 =
+        (CachingService) loadService(/* containmentVersion= */ 0, RuleSet.RELEASE_0_3);
+    Service release03 = release02.selectMode(ReplayMode.RELEASE_0_3_FRAMES);
+    for (String row : INNER_FRAME_CHECKSUMS.lines().toList()) {
+      List<String> cells = List.of(row.split(" *[|] *", -1));
+      assertChecksum(version1, cells.get(0), cells.get(1));
+      if (!cells.get(2).isEmpty()) {
+        assertChecksum(release03, cells.get(0), cells.get(2), MANAGER_FRAMES_PATTERN);
+        assertChecksum(release02, cells.get(0), cells.get(3), MANAGER_FRAMES_PATTERN);
+      }
+    }
+    assertChecksum(release02, "constructor", "17ce841c");
   }
 
   @Test
@@ -179,7 +217,14 @@ class LegacyTraceTest {
 
   /** The checksum omits the JDK's line numbers, which vary with its build. */
   private static void assertChecksum(Service service, String payload, String expectedChecksum) {
-    String result = new String(service.execute(CONSTANT_CONTEXT, payload.getBytes(UTF_8)), UTF_8);
+    assertChecksum(service, payload, expectedChecksum, /* omittedPattern= */ "");
+  }
+
+  private static void assertChecksum(
+      Service service, String payload, String expectedChecksum, String omittedPattern) {
+    String result =
+        new String(service.execute(CONSTANT_CONTEXT, payload.getBytes(UTF_8)), UTF_8)
+            .replaceFirst(omittedPattern, "");
     CRC32 checksum = new CRC32();
     checksum.update(result.replaceAll("(java[.]base/\\S+[.]java):\\d+", "$1").getBytes(UTF_8));
     assertThat("%08x".formatted(checksum.getValue()))

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every stack that a jar reads the outer frames of release 0.3.0 under containment version 1,
- * and of 0.2.0 under version 0. It decides the results of replays. See
+ * and of 0.2.0 or 0.3.0 under version 0. It decides the results of replays. See
  * journal/bugs/replay-of-stack-traces.md.
  */
 public final class LegacyOuterFrames implements TraceHooks.Translator {
@@ -36,8 +36,15 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
           CONSTRUCTOR_ENTRY,
           createFrames("createInstance:109 lambda$new$0:24", "lambda$callJar$0:113"));
 
+  /** The callers of a constructor varied in 0.2.0, so it has those of 0.3.0. */
   private final Map<String, List<StackTraceElement>> version0FramesByEntry =
-      Map.of(REQUEST_ENTRY, createVersion0Frames());
+      Map.of(
+          REQUEST_ENTRY,
+          createVersion0Frames(),
+          CONSTRUCTOR_ENTRY,
+          createVersion0ConstructorFrames());
+
+  private final List<StackTraceElement> release02Frames = createRelease02Frames();
 
   private LegacyOuterFrames() {}
 
@@ -46,6 +53,7 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
     TraceHooks.setTranslator(new LegacyOuterFrames());
     // A class whose initializer overflowed a jar's stack would stay unusable.
     var _ = new Exception().getStackTrace();
+    var _ = ReplayModes.showsFramesOfRelease02();
     StackWalker.getInstance().forEach(_ -> {});
   }
 
@@ -62,6 +70,12 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
         }
         return translated;
       }
+      StackTraceElement frame = frames[index];
+      if (LegacyInnerFrames.findOldFrame(
+              frame.getClassName(), frame.getMethodName(), frame.getLineNumber())
+          instanceof StackTraceElement oldFrame) {
+        frames[index] = oldFrame;
+      }
     }
     return frames;
   }
@@ -76,6 +90,9 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
   }
 
   private @Nullable List<StackTraceElement> findOldFrames(String method) {
+    if (method.equals(REQUEST_ENTRY) && ReplayModes.showsFramesOfRelease02()) {
+      return release02Frames;
+    }
     return (CallMeter.getContainmentVersion() == 0 ? version0FramesByEntry : framesByEntry)
         .get(method);
   }
@@ -95,12 +112,28 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
     @Override
     public StackFrame next() {
       StackFrame frame = frames.next();
-      if (frame instanceof OldFrame
-          || !(findOldFrames(getMethod(frame)) instanceof List<StackTraceElement> oldFrames)) {
+      if (frame instanceof OldFrame) {
         return frame;
+      }
+      if (!(findOldFrames(getMethod(frame)) instanceof List<StackTraceElement> oldFrames)) {
+        return translateInnerFrame(frame);
       }
       frames = oldFrames.stream().<StackFrame>map(OldFrame::new).toList().iterator();
       return frames.next();
+    }
+
+    /** A frame without a method has no line number either. */
+    private static StackFrame translateInnerFrame(StackFrame frame) {
+      try {
+        return frame.getClassName().startsWith(PACKAGE_PREFIX)
+                && LegacyInnerFrames.findOldFrame(
+                        frame.getClassName(), frame.getMethodName(), frame.getLineNumber())
+                    instanceof StackTraceElement oldFrame
+            ? new OldFrame(oldFrame)
+            : frame;
+      } catch (UnsupportedOperationException _) {
+        return frame;
+      }
     }
 
     /** With {@code DROP_METHOD_INFO}, the innermost frame of an entry's class is that entry. */
@@ -188,8 +221,53 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
     return frames;
   }
 
-  /** Release 0.2.0 called a jar on the manager's worker thread. */
+  /** Under containment version 0, release 0.3.0 called a jar on the manager's worker thread. */
   private static List<StackTraceElement> createVersion0Frames() {
+    List<StackTraceElement> frames =
+        createVersion0Call("lambda$execute$2:48", "execute:48 executeWithRetry:37");
+    addFrames(frames, "io.cordon.execution.ServiceCall", "executeService:115 invokeService:76");
+    String executor = "io.cordon.execution.BatchExecutor";
+    addFrames(frames, executor + "$BatchRun", "executeOnce:179 executeRequest:143");
+    addFrames(frames, executor, "executeBatch:72");
+    String pipeline = "io.cordon.replica.execution.ExecutionPipeline";
+    addFrames(frames, pipeline + "$Step", "executeBatch:57");
+    addFrames(frames, pipeline + "$Task", "executeSteps:72");
+    addFrames(frames, pipeline, "lambda$startTask$1:298");
+    addFrames(frames, "io.cordon.manager.WorkerPool", "lambda$submitTask$0:44");
+    sampleJdkFrames().stream()
+        .filter(frame -> frame.getClassName().contains("Thread"))
+        .forEach(frames::add);
+    return frames;
+  }
+
+  private static List<StackTraceElement> createVersion0ConstructorFrames() {
+    List<StackTraceElement> frames =
+        createVersion0Call("createInstance:109 lambda$new$0:24", "<init>:24");
+    addFrames(
+        frames, "io.cordon.manager.ServiceJar", "createService:156 lambda$startServiceLoad$1:134");
+    sampleJdkFrames().stream()
+        .filter(frame -> frame.getClassName().matches(".*[.](FutureTask|Thread)"))
+        .forEach(frames::add);
+    return frames;
+  }
+
+  private static List<StackTraceElement> createVersion0Call(
+      String innerMethods, String outerMethods) {
+    List<StackTraceElement> frames = new ArrayList<>();
+    addFrames(frames, PACKAGE_PREFIX + "MeteredService", innerMethods);
+    sampleJdkFrames().stream()
+        .filter(frame -> frame.getClassName().contains("Scoped"))
+        .forEach(frames::add);
+    addFrames(frames, PACKAGE_PREFIX + "CallMeter", "meterCall:76");
+    addFrames(
+        frames,
+        PACKAGE_PREFIX + "MeteredService",
+        "meterAttempt:118 lambda$callJar$0:113 runAttempts:125 callJar:113 " + outerMethods);
+    return frames;
+  }
+
+  /** Release 0.2.0 called a jar on the manager's worker thread. */
+  private static List<StackTraceElement> createRelease02Frames() {
     List<StackTraceElement> sample = sampleJdkFrames();
     List<StackTraceElement> frames = new ArrayList<>();
     addFrames(frames, PACKAGE_PREFIX + "MeteredService", "lambda$execute$0:24");
@@ -212,31 +290,30 @@ public final class LegacyOuterFrames implements TraceHooks.Translator {
   /** Returns the trace of a scoped call in a thread pool, with this JDK's line numbers. */
   private static List<StackTraceElement> sampleJdkFrames() {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      return CompletableFuture.supplyAsync(
+      return executor
+          .submit(
               () ->
                   ScopedValue.where(ScopedValue.newInstance(), true)
-                      .call(() -> List.of(new Exception().getStackTrace())),
-              executor)
-          .join();
+                      .call(() -> List.of(new Exception().getStackTrace())))
+          .get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IllegalStateException("cannot sample the JDK's frames", e);
     }
   }
 
   private static void addFrames(List<StackTraceElement> frames, String className, String methods) {
     for (String method : methods.split(" ", -1)) {
       String[] fields = method.split(":", -1);
-      StackTraceElement frame =
-          new StackTraceElement(
-              "app",
-              null,
-              null,
-              className,
-              fields[0],
-              className.replaceAll(".*[.]|[$].*", "") + ".java",
-              Integer.parseInt(fields[1]));
-      // This bit marks a built-in class loader, whose name the element does not print.
-      JdkInternals.findVarHandle(StackTraceElement.class, "format", byte.class)
-          .set(frame, (byte) 1);
-      frames.add(frame);
+      frames.add(createFrame(className, fields[0], Integer.parseInt(fields[1])));
     }
+  }
+
+  static StackTraceElement createFrame(String className, String methodName, int line) {
+    String fileName = className.replaceAll(".*[.]|[$].*", "") + ".java";
+    StackTraceElement frame =
+        new StackTraceElement("app", null, null, className, methodName, fileName, line);
+    // This bit marks a built-in class loader, whose name the element does not print.
+    JdkInternals.findVarHandle(StackTraceElement.class, "format", byte.class).set(frame, (byte) 1);
+    return frame;
   }
 }

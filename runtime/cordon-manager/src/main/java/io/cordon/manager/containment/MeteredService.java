@@ -100,9 +100,9 @@ public final class MeteredService {
     // The result can be a buffer of the jar, which is then restored.
     Function<Service, byte[]> execution =
         service -> {
-          if (mode == ReplayMode.RAISED_STEP_LIMIT) {
-            CallMeter.raiseStepLimit();
-          }
+          // The mode applies inside the metered call, because each attempt has a meter of its own.
+          // The line numbers of this class are in the traces of release 0.5.0.
+          ReplayModes.applyMode(mode);
           try {
             return service.execute(context, payload.clone()).clone();
           } finally {
