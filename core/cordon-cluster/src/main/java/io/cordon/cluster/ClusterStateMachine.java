@@ -96,7 +96,6 @@ public final class ClusterStateMachine {
   private final Suspicion suspicion;
   private final Ordering ordering;
   private final Checkpoints checkpoints;
-
   private final LostBatches lostBatches;
   private final Complaints complaints;
   private final Joins joins;
@@ -132,11 +131,9 @@ public final class ClusterStateMachine {
     ordering = new Ordering(state, suspicion);
     hostSelector = new HostSelector(state);
     checkpoints = new Checkpoints(state, viewChanges);
-
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);
     joins = new Joins(state);
-
     reconciler = new PlacementReconciler(state, viewChanges, purgatory, hostSelector, joins);
     epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
