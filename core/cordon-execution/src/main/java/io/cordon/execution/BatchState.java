@@ -28,6 +28,12 @@ final class BatchState {
   private final long logTimeMs;
   private final NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
   private Map<KeyHash, Entry> parentWrites = Map.of();
+
+  /**
+   * Equals {@link #startState}. No result refers to its reader, which has what the batch loaded.
+   */
+  private ObjectState readState;
+
   private long horizonMs;
   private long usedPurgeUnits;
   private long usedExtraPurgeUnits;
@@ -35,6 +41,7 @@ final class BatchState {
 
   BatchState(ObjectState startState, long logTimeMs) {
     this.startState = startState;
+    readState = startState.withLoadedNodes();
     this.logTimeMs = logTimeMs;
     horizonMs = logTimeMs;
   }
@@ -55,6 +62,7 @@ final class BatchState {
   BatchState createOverlay() {
     BatchState overlay = createForReplay(startState);
     overlay.parentWrites = writes;
+    overlay.readState = readState;
     return overlay;
   }
 
@@ -89,7 +97,7 @@ final class BatchState {
 
   /** The cost is that of the start state, whatever earlier requests of the batch did to the key. */
   TrieReader.Lookup findEntry(KeyHash key) {
-    TrieReader.Lookup stored = startState.findEntry(key);
+    TrieReader.Lookup stored = readState.findEntry(key);
     Entry written = writes.getOrDefault(key, parentWrites.get(key));
     return new TrieReader.Lookup(
         written == null ? stored.entry() : written, chargesProofs ? stored.proofBytes() : 0);
@@ -112,7 +120,7 @@ final class BatchState {
             : extraPurgeUnits + EXTRA_PURGE_UNITS_PER_BYTE * countWrittenBytes();
     long purgeUnits = Math.min(baseUnits + addedUnits, maxPurgeUnits);
     TrieUpdate update =
-        new TrieUpdate(startState.reader, writes, logTimeMs, horizonMs, PURGE_DELAY_MS, purgeUnits);
+        new TrieUpdate(readState.reader, writes, logTimeMs, horizonMs, PURGE_DELAY_MS, purgeUnits);
     ObjectState state = new ObjectState(update.updateRoot(startState.rootNode), startState.reader);
     usedPurgeUnits = purgeUnits - update.getRemainingPurgeUnits();
     usedExtraPurgeUnits = Math.clamp(usedPurgeUnits - baseUnits, 0, addedUnits);

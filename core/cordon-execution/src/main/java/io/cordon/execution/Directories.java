@@ -111,6 +111,7 @@ final class Directories {
     }
     Child left = openChild(reader, child, /* isRight= */ false);
     Child right = openChild(reader, child, /* isRight= */ true);
+    reader.markReplaced(child.node());
     return DirectoryNode.joinChildren(
         slot,
         replaceInSlot(reader, 2 * slot, left, replacements),

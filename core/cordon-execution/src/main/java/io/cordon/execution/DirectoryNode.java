@@ -36,6 +36,7 @@ final class DirectoryNode extends Branch {
     super(
         StateHashes.computeHash(
             StateHashes.DIRECTORY_TAG, encodeContent(slot, left, right, totals)),
+        /* hashOffset= */ 0,
         left,
         right);
     this.slot = slot;
@@ -90,6 +91,10 @@ final class DirectoryNode extends Branch {
   /** Returns the index after the last object below {@code slot}. */
   static int getEndObject(int slot) {
     return getFirstObject(slot) + (FIRST_OBJECT_SLOT >> getDepth(slot));
+  }
+
+  boolean startsRecord() {
+    return NodeRecord.startsRecord(this, getDepth(slot));
   }
 
   Child openChild(TrieReader reader, boolean isRight) {

@@ -1,93 +1,167 @@
 package io.cordon.execution;
 
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Bounds the heap that the stored nodes of a host's states take. It is thread-safe.
+ * Bounds the heap that the stored nodes of a host's states take, by unloading them in CLOCK order.
+ * It is thread-safe.
  *
  * <p>There is no lookup: a parent points to its loaded children, as in a state without a store, so
  * a hit costs nothing. The cache lists the top node of each loaded {@link NodeRecord}. Nodes that
  * are not written yet, and each state's root record, are not listed.
  *
- * <p>Only the groups near the root, and the states that are {@link #isHot hot}, stay for long.
- * Loading another record again costs less than the collector takes to promote, mark and compact its
- * nodes, so those stay for about one batch. See journal/copy-cost.md.
+ * <p>It {@link #retainsNode retains} only large groups and the states that are {@link #isHot hot}.
+ * Loading another record again costs less than the collector takes to promote, mark and compact it.
+ * See journal/cheap-copy.md.
  */
 public final class NodeCache {
+  /** A node object and a reference to it. */
+  private static final int NODE_BYTES = 92;
+
+  private static final int ARRAY_HEADER_BYTES = 16;
   private static final int MAX_UPPER_GROUP_DEPTH = 2 * NodeRecord.GROUP_LEVELS;
 
-  /** Holds the records of about 400 keys between their lookup and their update. */
-  private static final long MAX_RECENT_BYTES = 2 << 20;
+  /** A smaller group has few children, and so a large overhead. */
+  private static final long MIN_LARGE_GROUP_BYTES = 16 << 10;
 
-  private static final double HEAP_BYTES_PER_STATE_BYTE = 1.2;
+  /** What a group with all its children takes, and a margin for the levels above it. */
+  private static final long FULL_GROUP_HEAP_BYTES = 2_600;
+
+  private static final long MAX_ALWAYS_HOT_BYTES = 1 << 20;
+  private static final double HEAP_BYTES_PER_STATE_BYTE = 1.3;
 
   /** Leaves room for all states to be hot. */
   private static final double MAX_RETAINED_BYTES_PER_STATE_BYTE = 1.4;
 
   private static final long MIN_RETAINED_LIMIT_BYTES = 8 << 20;
 
-  private final ClockQueue retainedRecords;
-  private final ClockQueue recentRecords;
+  private final long capacityBytes;
+  private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
+  private volatile long largeGroupBytes = MIN_LARGE_GROUP_BYTES;
+  private long usedBytes;
+  private long maxUsedBytes;
   private long writtenCount;
 
+  /** The nodes in {@link #queue} that are already unloaded. */
+  private int unloadedCount;
+
   public NodeCache(long capacityBytes) {
-    long recentBytes = Math.min(MAX_RECENT_BYTES, capacityBytes - capacityBytes / 7);
-    recentRecords = new ClockQueue(/* id= */ 1, recentBytes);
-    retainedRecords = new ClockQueue(/* id= */ 2, capacityBytes - recentBytes);
+    this.capacityBytes = capacityBytes;
+    maxUsedBytes = capacityBytes;
   }
 
   public synchronized long getUsedBytes() {
-    return retainedRecords.getUsedBytes() + recentRecords.getUsedBytes();
+    return usedBytes;
   }
 
   /**
-   * Limits the cache to what states of {@code stateBytes} in total need. Only eviction removes the
-   * nodes of deleted copies and of old versions, so they would otherwise fill the capacity.
+   * Adapts the cache to states of {@code stateBytes} in total. It retains only the levels of groups
+   * that fit together, and no more than the states need, because only eviction removes the nodes of
+   * deleted copies.
    */
   public synchronized void setStateBytes(long stateBytes) {
-    retainedRecords.limitUsedBytes(
+    long neededBytes = (long) (stateBytes * MAX_RETAINED_BYTES_PER_STATE_BYTE);
+    maxUsedBytes = Math.min(capacityBytes, Math.max(MIN_RETAINED_LIMIT_BYTES, neededBytes));
+    largeGroupBytes =
         Math.max(
-            MIN_RETAINED_LIMIT_BYTES, (long) (stateBytes * MAX_RETAINED_BYTES_PER_STATE_BYTE)));
+            MIN_LARGE_GROUP_BYTES, stateBytes / Math.max(1, capacityBytes / FULL_GROUP_HEAP_BYTES));
+  }
+
+  /** Returns whether {@code node} is worth its memory in a state that is not hot. */
+  boolean retainsNode(TrieNode node, int depth) {
+    return node instanceof Branch
+        && (depth <= MAX_UPPER_GROUP_DEPTH || node.byteCount >= largeGroupBytes);
+  }
+
+  /**
+   * Returns whether a state is small, or fits its {@code writeShare} of the cache, so that all hot
+   * states fit together.
+   */
+  boolean isHot(long stateBytes, double writeShare) {
+    return stateBytes <= MAX_ALWAYS_HOT_BYTES
+        || stateBytes * HEAP_BYTES_PER_STATE_BYTE <= writeShare * capacityBytes;
+  }
+
+  /** Returns the number of records that all states have written, with these. */
+  synchronized long addWrittenCount(long recordCount) {
+    writtenCount += recordCount;
+    return writtenCount;
   }
 
   /** Gives {@code node} the content of {@code loadedCopy}, unless another thread has loaded it. */
-  synchronized void loadNode(TrieNode node, TrieNode loadedCopy, int depth, boolean isHot) {
+  synchronized void loadNode(TrieNode node, TrieNode loadedCopy) {
     if (!node.isLoaded()) {
       node.copyContent(loadedCopy);
-      addNode(node, depth, isHot);
+      addNode(node);
     }
   }
 
   /** Makes {@code node}, which starts a record that its store has, evictable. */
-  synchronized void addNode(TrieNode node, int depth, boolean isHot) {
-    selectQueue(node, isHot || isUpperGroup(node, depth)).addNode(node, depth);
+  synchronized void addNode(TrieNode node) {
+    if (node.isStored()) {
+      return;
+    }
+    node.cachedBytes = (char) (NODE_BYTES + countContentBytes(node));
+    usedBytes += node.cachedBytes;
+    // Only a second access protects a node, so that one-time reads do not displace the busy nodes.
+    node.clearUsage();
+    if (node.isQueued) {
+      unloadedCount--;
+    } else {
+      node.isQueued = true;
+      queue.addLast(node);
+    }
+    evictNodes();
   }
 
   /** Unloads {@code node} now if it is evictable. */
   synchronized void removeNode(TrieNode node) {
-    selectQueue(node, /* isRetained= */ false).removeNode(node);
+    if (node.cachedBytes == 0) {
+      return;
+    }
+    unloadNode(node);
+    if (++unloadedCount > queue.size() / 2) {
+      queue.forEach(queuedNode -> queuedNode.isQueued = queuedNode.cachedBytes != 0);
+      queue.removeIf(queuedNode -> !queuedNode.isQueued);
+      unloadedCount = 0;
+    }
   }
 
-  /** Returns the number of nodes that all states have written, with these. */
-  synchronized long addWrittenCount(long nodeCount) {
-    writtenCount += nodeCount;
-    return writtenCount;
+  private void evictNodes() {
+    while (usedBytes > maxUsedBytes && queue.pollFirst() instanceof TrieNode node) {
+      if (node.cachedBytes == 0) {
+        node.isQueued = false;
+        unloadedCount--;
+      } else if (node.isReferenced()) {
+        node.clearUsage();
+        queue.addLast(node);
+      } else {
+        node.isQueued = false;
+        unloadNode(node);
+      }
+    }
   }
 
-  /**
-   * Returns whether a state fits its {@code writeShare} of the cache, so that all hot states fit
-   * together.
-   */
-  boolean isHot(long stateBytes, double writeShare) {
-    return stateBytes * HEAP_BYTES_PER_STATE_BYTE <= writeShare * retainedRecords.capacityBytes;
+  private void unloadNode(TrieNode node) {
+    node.dropContent();
+    usedBytes -= node.cachedBytes;
+    node.cachedBytes = 0;
   }
 
-  static boolean isUpperGroup(TrieNode node, int depth) {
-    return node instanceof Branch && depth <= MAX_UPPER_GROUP_DEPTH;
+  private static int countContentBytes(TrieNode node) {
+    return switch (node) {
+      case DirectoryNode directory ->
+          countChildBytes(directory.left) + countChildBytes(directory.right);
+      case Branch branch ->
+          branch.findGroup() instanceof PackedGroup group ? group.getMemoryBytes() : 0;
+      case Page page -> ARRAY_HEADER_BYTES + (int) page.byteCount;
+    };
   }
 
-  /** A removed node stays in its queue for a while, and returns to that one. */
-  private ClockQueue selectQueue(TrieNode node, boolean isRetained) {
-    return (node.queueId == 0 ? isRetained : node.queueId == retainedRecords.id)
-        ? retainedRecords
-        : recentRecords;
+  private static int countChildBytes(@Nullable TrieNode child) {
+    return child instanceof DirectoryNode directory && !directory.startsRecord()
+        ? NODE_BYTES + countContentBytes(directory)
+        : NODE_BYTES;
   }
 }

@@ -5,7 +5,6 @@ import io.cordon.protocol.crypto.Digests;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
  * The unit that a {@link PageStore} reads and writes: a page, or a <em>group</em>, which is a
@@ -19,7 +18,7 @@ import java.util.function.IntToLongFunction;
  * <p>A group of a directory has {@link #DIRECTORY_FLAG} in its first byte. It ends with the {@link
  * ResultTotals} of each child, and the directory's slot (2 bytes) of its top branch.
  */
-public final class NodeRecord {
+public class NodeRecord {
   /** See journal/page-store.md for the other values that were measured. */
   public static final int GROUP_LEVELS = 4;
 
@@ -31,24 +30,23 @@ public final class NodeRecord {
   private static final int DIRECTORY_FLAG = 0x40;
 
   private final byte[] bytes;
-  private final long locator;
-  private final IntToLongFunction childLocators;
 
   /**
    * Takes ownership of {@code bytes}, which {@link #getBytes} returned. A store may have added its
    * own bytes after those of a group.
    */
   public NodeRecord(byte[] bytes) {
-    this(bytes, /* locator= */ 0, _ -> 0);
+    this.bytes = bytes;
   }
 
-  /**
-   * Adds the {@link PageStore#readRecordAt locators} of the record, and of its children by index.
-   */
-  public NodeRecord(byte[] bytes, long locator, IntToLongFunction childLocators) {
-    this.bytes = bytes;
-    this.locator = locator;
-    this.childLocators = childLocators;
+  /** Returns the {@link PageStore#readRecordAt locator} of this record, or 0. */
+  public long getLocator() {
+    return 0;
+  }
+
+  /** Returns the locator of a child's record, or 0. */
+  public long getChildLocator(int index) {
+    return 0;
   }
 
   static NodeRecord encodePage(byte[] entries) {
@@ -150,7 +148,7 @@ public final class NodeRecord {
   /** Returns a new loaded node, whose hash the caller compares. Damage can cause any exception. */
   TrieNode decodeNode() {
     TrieNode node = decodeContent();
-    node.setLocator(locator);
+    node.setLocator(getLocator());
     return node;
   }
 
@@ -161,18 +159,7 @@ public final class NodeRecord {
     }
     return getChildCount() == 0
         ? Page.wrapEntries(Arrays.copyOfRange(bytes, 1, bytes.length))
-        : decodeSlot(TOP_SLOT);
-  }
-
-  private TrieNode decodeSlot(int slot) {
-    int index = findSlot(slot);
-    if (index >= 0) {
-      TrieNode child = TrieNode.readSummary(bytes, getSummaryOffset(index));
-      child.setLocator(childLocators.applyAsLong(index));
-      return child;
-    }
-    checkBranchSlot(slot);
-    return new Branch(decodeSlot(2 * slot), decodeSlot(2 * slot + 1));
+        : PackedGroup.decodeGroup(this).createNode();
   }
 
   private DirectoryNode.Child decodeDirectorySlot(int slot, int directorySlot) {
@@ -216,7 +203,7 @@ public final class NodeRecord {
     return -1;
   }
 
-  private int getSlot(int index) {
+  int getSlot(int index) {
     return bytes[1 + index];
   }
 

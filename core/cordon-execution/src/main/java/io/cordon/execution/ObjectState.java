@@ -134,6 +134,17 @@ public final class ObjectState {
     if (older == null || older == newer || older.isStored()) {
       return 0;
     }
+    if (older instanceof Branch branch && branch.group instanceof PackedGroup group) {
+      PackedGroup newerGroup = newer instanceof Branch other ? other.group : null;
+      long byteCount = 0;
+      for (int start = 0; start < NodeRecord.MAX_CHILD_COUNT; start++) {
+        byteCount +=
+            countUnsharedBytes(
+                group.findChangedChild(start),
+                newerGroup == null ? null : newerGroup.findChildNode(start));
+      }
+      return byteCount;
+    }
     return older instanceof Branch branch
         ? countUnsharedBytes(branch.left, newer instanceof Branch other ? other.left : null)
             + countUnsharedBytes(branch.right, newer instanceof Branch other ? other.right : null)
@@ -177,7 +188,8 @@ public final class ObjectState {
     if (rootNode instanceof DirectoryNode directory) {
       return directory.getResults();
     }
-    return rootNode instanceof Branch root && root.right instanceof TrieNode results
+    return rootNode instanceof Branch root
+            && root.getChildSummary(/* isRight= */ true) instanceof TrieNode results
         ? new ResultTotals(results.byteCount, results.minExpiryMs)
         : ResultTotals.NONE;
   }
@@ -203,7 +215,9 @@ public final class ObjectState {
   public boolean hasPurgeableEntries(long horizonMs, long minBytes) {
     return rootNode instanceof Branch root
         && estimateExpiredBytes(
-                hasDirectory() ? root : root.left, horizonMs - BatchState.PURGE_DELAY_MS, minBytes)
+                hasDirectory() ? root : root.getChild(/* isRight= */ false),
+                horizonMs - BatchState.PURGE_DELAY_MS,
+                minBytes)
             >= minBytes;
   }
 
@@ -213,8 +227,11 @@ public final class ObjectState {
       return 0;
     }
     if (node instanceof Branch branch && branch.isLoaded()) {
-      long leftBytes = estimateExpiredBytes(branch.left, timeMs, limitBytes);
-      return leftBytes + estimateExpiredBytes(branch.right, timeMs, limitBytes - leftBytes);
+      long leftBytes =
+          estimateExpiredBytes(branch.getChild(/* isRight= */ false), timeMs, limitBytes);
+      return leftBytes
+          + estimateExpiredBytes(
+              branch.getChild(/* isRight= */ true), timeMs, limitBytes - leftBytes);
     }
     return Math.max(node.byteCount, TrieNode.PAGE_BYTES);
   }
@@ -287,8 +304,14 @@ public final class ObjectState {
 
   private static boolean hasBranches(@Nullable TrieNode node, int levelCount) {
     return levelCount > 0 && node instanceof Branch branch
-        ? hasBranches(branch.left, levelCount - 1) && hasBranches(branch.right, levelCount - 1)
+        ? hasBranches(branch.getChild(/* isRight= */ false), levelCount - 1)
+            && hasBranches(branch.getChild(/* isRight= */ true), levelCount - 1)
         : node != null;
+  }
+
+  /** Returns this state for the lookups of one batch or export, which then read a record once. */
+  ObjectState withLoadedNodes() {
+    return new ObjectState(rootNode, reader.withLoadedNodes());
   }
 
   Subtree getRootSubtree() {

@@ -16,9 +16,7 @@ public final class ProofRecorder {
     recordedState =
         new ObjectState(
             startState.rootNode,
-            new TrieReader(
-                startState.reader.store,
-                startState.reader.object,
+            startState.reader.withRecorder(
                 (node, object) -> openedNodes.add(new OpenedNode(node, object))));
   }
 

@@ -11,7 +11,7 @@ record ResultTotals(long byteCount, long minExpiryMs) {
    */
   static ResultTotals measureObject(TrieReader reader, TrieNode root) {
     if (root instanceof Branch branch) {
-      TrieNode results = reader.openChild(branch, /* isRight= */ true, KeyHash.ZERO, 0);
+      TrieNode results = reader.openChildSummary(branch, /* isRight= */ true, KeyHash.ZERO, 0);
       return new ResultTotals(results.byteCount, results.minExpiryMs);
     }
     ResultTotals totals = NONE;

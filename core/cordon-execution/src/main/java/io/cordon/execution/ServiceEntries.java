@@ -43,17 +43,22 @@ public final class ServiceEntries {
   }
 
   private final ObjectState state;
+
+  /** Equals {@link #state}, and keeps the records of the last lookups. */
+  private final ObjectState lookupState;
+
   private final long horizonMs;
 
   public ServiceEntries(ObjectState state, long logTimeMs, OptionalLong retentionMs) {
     this.state = state;
+    lookupState = state.withLoadedNodes();
     BatchState batch = new BatchState(state, logTimeMs);
     batch.applyRetention(retentionMs, /* minHorizonMs= */ Long.MIN_VALUE);
     horizonMs = batch.getHorizonMs();
   }
 
   public Optional<byte[]> findValue(byte[] key) {
-    return state.findValue(key, horizonMs);
+    return lookupState.findValue(key, horizonMs);
   }
 
   /**
@@ -62,14 +67,10 @@ public final class ServiceEntries {
    */
   public OptionalLong findEntryIndex(HashedEntry entry) {
     KeyHash key = entry.decodeKeyHash();
-    TrieNode node = state.rootNode;
-    long index = 0;
-    int depth = 0;
-    for (; node instanceof Branch branch; depth++) {
-      node = state.reader.openChild(branch, key.isBitSet(depth), key, depth);
-      index += key.isBitSet(depth) ? branch.entryCount - node.entryCount : 0;
-    }
-    byte[] bytes = state.reader.openPage((Page) node, key, depth);
+    TrieReader.PageLookup page =
+        lookupState.reader.findPage(state.rootNode, key, /* countsEntries= */ true);
+    byte[] bytes = page.entries();
+    long index = page.firstEntryIndex();
     for (int offset = 0; offset < bytes.length; offset = Page.getEntryEnd(bytes, offset), index++) {
       if (Page.getExpiryMs(bytes, offset) == entry.expiresAtMs()
           && horizonMs < entry.expiresAtMs()

@@ -1,7 +1,8 @@
 package io.cordon.execution;
 
+import static io.cordon.execution.TrieNode.BYTE_COUNT_OFFSET;
+
 import com.google.protobuf.ByteString;
-import io.cordon.protocol.crypto.Digests;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,12 +10,11 @@ import org.jspecify.annotations.Nullable;
  * The sizes of a state and of its stored results, which the summaries that its root hashes prove.
  */
 public record StateSizes(long totalBytes, long storedResultBytes) {
-  private static final int BYTE_COUNT_OFFSET = Digests.DIGEST_BYTES + Long.BYTES;
 
   public static ByteString createProof(ObjectState state) {
     if (!(state.rootNode instanceof Branch root
-        && root.left instanceof TrieNode left
-        && root.right instanceof TrieNode right)) {
+        && root.getChildSummary(/* isRight= */ false) instanceof TrieNode left
+        && root.getChildSummary(/* isRight= */ true) instanceof TrieNode right)) {
       return ByteString.EMPTY;
     }
     return ByteString.copyFrom(

@@ -21,9 +21,8 @@ public final class StoredStates {
   private final NodeCache cache;
   private final TrieReader reader = new TrieReader(this);
   private final AtomicLong failedReadCount = new AtomicLong();
-  private TrieNode lastWrittenRoot = Page.EMPTY;
 
-  /** A moving average of this copy's share of the nodes that the host writes. */
+  /** A moving average of this copy's share of the records that the host writes. */
   private double writeShare;
 
   private long lastHostWrittenCount;
@@ -40,8 +39,12 @@ public final class StoredStates {
    * @throws StateReadException if that record is unreadable or the store lacks the version
    */
   public ObjectState openState(ByteString root) {
-    return new ObjectState(
-        ObjectState.EMPTY.hasRoot(root) ? Page.EMPTY : readNode(NodePosition.ROOT, root), reader);
+    TrieNode rootNode =
+        ObjectState.EMPTY.hasRoot(root) ? Page.EMPTY : readNode(NodePosition.ROOT, root);
+    if (cache.isHot(rootNode.byteCount, /* writeShare= */ 0)) {
+      hot = true;
+    }
+    return new ObjectState(rootNode, reader);
   }
 
   /**
@@ -54,11 +57,8 @@ public final class StoredStates {
     if (state.reader.store != this || state.reader.object != Directories.NO_OBJECT) {
       return openState(state.getRoot());
     }
-    removeReplacedNodes(lastWrittenRoot, state.rootNode);
-    updateHotness(
-        state.rootNode,
-        addWrittenNodes(state.rootNode, getRootDepth(state.rootNode), /* isRoot= */ true));
-    lastWrittenRoot = state.rootNode;
+    int rootDepth = getRootDepth(state.rootNode);
+    updateHotness(state.rootNode, 1 + releaseDescendants(state.rootNode, rootDepth));
     return state;
   }
 
@@ -68,33 +68,39 @@ public final class StoredStates {
   }
 
   /**
-   * Loads {@code node}, which is at {@code depth} of its object or of the directory, and returns a
-   * copy whose content no eviction removes.
+   * Gives {@code node} the content of {@code loadedCopy}, if the cache retains it. It is at {@code
+   * depth} of its object or of the directory.
    */
-  TrieNode loadNode(TrieNode node, NodePosition position, int depth) {
-    TrieNode loadedCopy = readNode(position, node.getHash());
-    node.setLocator(loadedCopy.locator);
-    cache.loadNode(node, loadedCopy, depth, hot);
-    return loadedCopy;
+  void offerContent(TrieNode node, TrieNode loadedCopy, int depth) {
+    if (hot || cache.retainsNode(node, depth)) {
+      cache.loadNode(node, loadedCopy);
+    }
   }
 
-  /** As {@link #loadNode}, but returns null unless the node's locator leads to its hash. */
-  @Nullable TrieNode loadFromLocator(TrieNode node, int depth) {
-    TrieNode loadedCopy;
+  void unloadNode(TrieNode node) {
+    cache.removeNode(node);
+  }
+
+  /** Makes the next read of {@code group} search for its record, whose children have moved. */
+  void discardLocators(TrieNode group) {
+    if (group.cachedBytes != 0) {
+      group.setLocator(0);
+      cache.removeNode(group);
+    }
+  }
+
+  /** Returns a loaded copy of {@code node}, or null unless its locator leads to its hash. */
+  @Nullable TrieNode readFromLocator(TrieNode node) {
     try {
-      loadedCopy =
+      TrieNode loadedCopy =
           node.locator != 0 && store.readRecordAt(node.locator) instanceof NodeRecord nodeRecord
               ? nodeRecord.decodeNode()
               : null;
+      return node.equals(loadedCopy) ? loadedCopy : null;
     } catch (IOException | RuntimeException _) {
       // Only the search by position can tell a moved record from a damaged one.
       return null;
     }
-    if (loadedCopy == null || !loadedCopy.equals(node)) {
-      return null;
-    }
-    cache.loadNode(node, loadedCopy, depth, hot);
-    return loadedCopy;
   }
 
   /** Returns a loaded node that the cache does not list. */
@@ -126,21 +132,38 @@ public final class StoredStates {
     return root instanceof DirectoryNode ? -DirectoryNode.LEVELS : 0;
   }
 
-  /** Returns the number of added nodes. */
-  private int addWrittenNodes(@Nullable TrieNode node, int depth, boolean isRoot) {
+  /** Makes the records of a written subtree evictable or unloads them, and counts the new ones. */
+  private int releaseSubtree(@Nullable TrieNode node, int depth) {
     if (node == null || node.entryCount == 0 || node.isStored()) {
       return 0;
     }
-    int nodeCount = 1;
-    if (node instanceof Branch branch) {
-      nodeCount +=
-          addWrittenNodes(branch.left, depth + 1, /* isRoot= */ false)
-              + addWrittenNodes(branch.right, depth + 1, /* isRoot= */ false);
+    int descendantCount = releaseDescendants(node, depth);
+    if (!NodeRecord.startsRecord(node, depth)) {
+      return descendantCount;
     }
-    if (!isRoot && NodeRecord.startsRecord(node, depth)) {
-      cache.addNode(node, depth, hot);
+    if (!node.isReplaced() && (hot || cache.retainsNode(node, depth))) {
+      cache.addNode(node);
+    } else {
+      node.dropContent();
     }
-    return nodeCount;
+    return descendantCount + 1;
+  }
+
+  private int releaseDescendants(TrieNode node, int depth) {
+    if (node instanceof DirectoryNode directory) {
+      return releaseSubtree(directory.left, depth + 1) + releaseSubtree(directory.right, depth + 1);
+    }
+    int recordCount = 0;
+    if (node instanceof Branch branch && branch.findGroup() instanceof PackedGroup group) {
+      for (int start = 0; start < NodeRecord.MAX_CHILD_COUNT; start++) {
+        recordCount +=
+            releaseSubtree(group.findChangedChild(start), depth + NodeRecord.GROUP_LEVELS);
+      }
+      if (group.rebaseOnWrittenRecord() instanceof PackedGroup rebased) {
+        branch.group = rebased;
+      }
+    }
+    return recordCount;
   }
 
   /** A hot state stays so down to half of the share, because loading it again is expensive. */
@@ -157,24 +180,16 @@ public final class StoredStates {
   }
 
   private void removeLowerNodes(@Nullable TrieNode node, int depth) {
-    if (node instanceof Branch branch) {
-      removeLowerNodes(branch.left, depth + 1);
-      removeLowerNodes(branch.right, depth + 1);
+    if (node instanceof DirectoryNode directory) {
+      removeLowerNodes(directory.left, depth + 1);
+      removeLowerNodes(directory.right, depth + 1);
+    } else if (node instanceof Branch branch && branch.group instanceof PackedGroup group) {
+      for (int start = 0; start < NodeRecord.MAX_CHILD_COUNT; start++) {
+        removeLowerNodes(group.findChildNode(start), depth + NodeRecord.GROUP_LEVELS);
+      }
     }
-    if (node != null && !NodeCache.isUpperGroup(node, depth)) {
+    if (node != null && !cache.retainsNode(node, depth)) {
       cache.removeNode(node);
     }
-  }
-
-  /** Otherwise old versions would fill the cache, and displace parts of a state that fits it. */
-  private void removeReplacedNodes(@Nullable TrieNode older, @Nullable TrieNode newer) {
-    if (older == null || newer == null || older.equals(newer)) {
-      return;
-    }
-    if (older instanceof Branch branch) {
-      removeReplacedNodes(branch.left, newer instanceof Branch other ? other.left : Page.EMPTY);
-      removeReplacedNodes(branch.right, newer instanceof Branch other ? other.right : Page.EMPTY);
-    }
-    cache.removeNode(older);
   }
 }

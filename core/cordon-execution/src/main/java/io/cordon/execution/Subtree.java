@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node with its position, for traversals. What it loads bypasses the {@link NodeCache}, so a scan
@@ -12,21 +13,38 @@ import java.util.Objects;
 public final class Subtree {
   /** The record of a subtree's top node, and the nodes of that record's children. */
   public final class Content {
-    private final List<TrieNode> children = new ArrayList<>(NodeRecord.MAX_CHILD_COUNT);
-    private final byte[] slots = new byte[NodeRecord.MAX_CHILD_COUNT];
+    private final List<TrieNode> children = new ArrayList<>();
+    private final @Nullable PackedGroup group;
     private final NodeRecord nodeRecord;
 
     private Content() {
       if (node instanceof Page) {
+        group = null;
         nodeRecord = NodeRecord.encodePage(readEntries());
-      } else {
+      } else if (node instanceof DirectoryNode directory) {
+        group = null;
+        byte[] slots = new byte[NodeRecord.MAX_CHILD_COUNT];
         Children top = readChildren();
-        collectChildren(top.left.node, position.depth + 1, 2 * NodeRecord.TOP_SLOT);
-        collectChildren(top.right.node, position.depth + 1, 2 * NodeRecord.TOP_SLOT + 1);
+        collectChildren(top.left.node, 2 * NodeRecord.TOP_SLOT, slots);
+        collectChildren(top.right.node, 2 * NodeRecord.TOP_SLOT + 1, slots);
         nodeRecord =
-            node instanceof DirectoryNode directory
-                ? NodeRecord.encodeDirectoryGroup(slots, children, listResults(top), directory.slot)
-                : NodeRecord.encodeGroup(slots, children);
+            NodeRecord.encodeDirectoryGroup(slots, children, listResults(top), directory.slot);
+      } else {
+        group = readGroup();
+        nodeRecord = group.encodeRecord();
+      }
+    }
+
+    /** Returns an earlier record of this store or another, from which this group derives. */
+    public @Nullable NodeRecord findOrigin() {
+      return group == null ? null : group.getOrigin();
+    }
+
+    /** Tells the node the record that the store has written for it, with its locators. */
+    public void setWrittenRecord(NodeRecord written) {
+      node.setLocator(written.getLocator());
+      if (group != null) {
+        group.writtenRecord = written;
       }
     }
 
@@ -40,8 +58,7 @@ public final class Subtree {
 
     private void collectResults(
         TrieNode descendant, ResultTotals totals, List<ResultTotals> output) {
-      if (descendant instanceof DirectoryNode inner
-          && !NodeRecord.startsRecord(inner, DirectoryNode.getDepth(inner.slot))) {
+      if (descendant instanceof DirectoryNode inner && !inner.startsRecord()) {
         for (boolean isRight : new boolean[] {false, true}) {
           collectResults(
               Objects.requireNonNull(inner.getChild(isRight)),
@@ -58,14 +75,16 @@ public final class Subtree {
     }
 
     public Subtree getChild(int index) {
-      return new Subtree(children.get(index), nodeRecord.getChildPosition(position, index), reader);
+      TrieNode child =
+          group == null ? children.get(index) : group.getChild(nodeRecord.getSlot(index));
+      return new Subtree(child, nodeRecord.getChildPosition(position, index), reader);
     }
 
     /** Only the top branch of a group is ever evicted. */
-    private void collectChildren(TrieNode descendant, int depth, int slot) {
-      if (descendant instanceof Branch branch && !NodeRecord.startsRecord(branch, depth)) {
-        collectChildren(Objects.requireNonNull(branch.left), depth + 1, 2 * slot);
-        collectChildren(Objects.requireNonNull(branch.right), depth + 1, 2 * slot + 1);
+    private void collectChildren(TrieNode descendant, int slot, byte[] slots) {
+      if (descendant instanceof DirectoryNode inner && !inner.startsRecord()) {
+        collectChildren(Objects.requireNonNull(inner.left), 2 * slot, slots);
+        collectChildren(Objects.requireNonNull(inner.right), 2 * slot + 1, slots);
       } else {
         slots[children.size()] = (byte) slot;
         children.add(descendant);
@@ -106,11 +125,6 @@ public final class Subtree {
     return node.entryCount == 0;
   }
 
-  /** Tells the node the {@link PageStore#readRecordAt locator} of its new record. */
-  public void setLocator(long locator) {
-    node.setLocator(locator);
-  }
-
   public Content readContent() {
     return new Content();
   }
@@ -130,14 +144,24 @@ public final class Subtree {
   /** The node must be a branch. */
   Children readChildren() {
     Branch branch = (Branch) node;
-    return branch.left instanceof TrieNode left && branch.right instanceof TrieNode right
+    return branch.getChild(/* isRight= */ false) instanceof TrieNode left
+            && branch.getChild(/* isRight= */ true) instanceof TrieNode right
         ? new Children(
             new Subtree(left, position.getChild(/* isRight= */ false), reader),
             new Subtree(right, position.getChild(/* isRight= */ true), reader))
         : readCopy().readChildren();
   }
 
+  /** Leaves a branch without a group as it is, because its state may be in memory. */
+  private PackedGroup readGroup() {
+    Branch branch = (Branch) node;
+    if (branch.left instanceof TrieNode left && branch.right instanceof TrieNode right) {
+      return PackedGroup.packNodes(branch, left, right);
+    }
+    return branch.group instanceof PackedGroup group ? group : readCopy().readGroup();
+  }
+
   private Subtree readCopy() {
-    return new Subtree(reader.readCopy(position, getHash()), position, reader);
+    return new Subtree(reader.readCopy(position, node), position, reader);
   }
 }

@@ -19,10 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class TrieNode permits Branch, Page {
   static final int SUMMARY_BYTES = Digests.DIGEST_BYTES + 3 * Long.BYTES;
+  static final int ENTRY_COUNT_OFFSET = Digests.DIGEST_BYTES;
+  static final int BYTE_COUNT_OFFSET = ENTRY_COUNT_OFFSET + Long.BYTES;
+  static final int MIN_EXPIRY_OFFSET = BYTE_COUNT_OFFSET + Long.BYTES;
   static final int PAGE_BYTES = 2048;
 
   /** The heap that a node takes without its entries. */
   static final long MEMORY_BYTES = 88;
+
+  private static final byte UNUSED = 0;
+  private static final byte REFERENCED = 1;
+  private static final byte REPLACED = 2;
 
   final long entryCount;
   final long byteCount;
@@ -40,11 +47,11 @@ abstract sealed class TrieNode permits Branch, Page {
   /** What the {@link NodeCache} has charged for the content, or 0. Its lock guards writes. */
   char cachedBytes;
 
-  /** The {@link ClockQueue} that has this node, or 0. The cache's lock guards it. */
-  byte queueId;
+  /** Whether the cache's queue has this node. The cache's lock guards it. */
+  boolean isQueued;
 
-  /** Whether the node was read since the cache last examined it. A lost update is harmless. */
-  boolean referenced;
+  /** What happened to the node since the cache last examined it. A lost update is harmless. */
+  private byte usage;
 
   TrieNode(byte[] bytes, int hashOffset, long entryCount, long byteCount, long minExpiryMs) {
     this.hash0 = BigEndian.readLong(bytes, hashOffset);
@@ -62,9 +69,9 @@ abstract sealed class TrieNode permits Branch, Page {
 
   /** Returns the empty page, or a node that is not loaded. */
   static TrieNode readSummary(byte[] bytes, int offset) {
-    long entryCount = BigEndian.readLong(bytes, offset + 4 * Long.BYTES);
-    long byteCount = BigEndian.readLong(bytes, offset + 5 * Long.BYTES);
-    long minExpiryMs = BigEndian.readLong(bytes, offset + 6 * Long.BYTES);
+    long entryCount = BigEndian.readLong(bytes, offset + ENTRY_COUNT_OFFSET);
+    long byteCount = BigEndian.readLong(bytes, offset + BYTE_COUNT_OFFSET);
+    long minExpiryMs = BigEndian.readLong(bytes, offset + MIN_EXPIRY_OFFSET);
     if (entryCount == 0) {
       return Page.EMPTY;
     }
@@ -84,6 +91,29 @@ abstract sealed class TrieNode permits Branch, Page {
     if (entryCount != 0) {
       locator = newLocator;
     }
+  }
+
+  final void markReferenced() {
+    if (usage == UNUSED) {
+      usage = REFERENCED;
+    }
+  }
+
+  final void markReplaced() {
+    usage = REPLACED;
+  }
+
+  final void clearUsage() {
+    usage = UNUSED;
+  }
+
+  final boolean isReferenced() {
+    return usage == REFERENCED;
+  }
+
+  /** Returns whether a later state has another node at this position. */
+  final boolean isReplaced() {
+    return usage == REPLACED;
   }
 
   /** Returns whether the content is evictable or absent. */
@@ -114,9 +144,9 @@ abstract sealed class TrieNode permits Branch, Page {
 
   final void writeSummary(byte[] output, int offset) {
     writeHash(output, offset);
-    BigEndian.writeLong(output, offset + 4 * Long.BYTES, entryCount);
-    BigEndian.writeLong(output, offset + 5 * Long.BYTES, byteCount);
-    BigEndian.writeLong(output, offset + 6 * Long.BYTES, minExpiryMs);
+    BigEndian.writeLong(output, offset + ENTRY_COUNT_OFFSET, entryCount);
+    BigEndian.writeLong(output, offset + BYTE_COUNT_OFFSET, byteCount);
+    BigEndian.writeLong(output, offset + MIN_EXPIRY_OFFSET, minExpiryMs);
   }
 
   private void writeHash(byte[] output, int offset) {

@@ -23,6 +23,7 @@ final class TrieUpdate {
   private final long logTimeMs;
   private final long horizonMs;
   private final long purgeDelayMs;
+  private final StateHashes hashes = StateHashes.getThreadInstance();
   private long purgeUnits;
 
   /** Holds one merged page at a time, and stays in the processor's cache. */
@@ -56,16 +57,34 @@ final class TrieUpdate {
   /** Applies the writes from index {@code start} up to, and excluding, {@code end}. */
   private TrieNode updateNode(
       TrieNode node, KeyHash path, int depth, int start, int end, long expiredUntilMs) {
-    if (start == end) {
-      if (node.entryCount == 0
-          || purgeUnits <= 0
-          || node.minExpiryMs > expiredUntilMs - purgeDelayMs) {
-        return node;
-      }
-      purgeUnits -= TrieCodec.LEVEL_BYTES;
-      if (TrieNode.fitsPage(node.entryCount, node.byteCount)) {
-        purgeUnits -= node.byteCount + TrieNode.PAGE_BYTES;
-      }
+    return start < end || chargePurge(node, expiredUntilMs)
+        ? rewriteNode(node, path, depth, start, end, expiredUntilMs)
+        : node;
+  }
+
+  private boolean mayPurge(long minExpiryMs, long expiredUntilMs) {
+    return purgeUnits > 0 && minExpiryMs <= expiredUntilMs - purgeDelayMs;
+  }
+
+  /** Returns whether a node without a write is purged, and if so charges for it. */
+  private boolean chargePurge(TrieNode node, long expiredUntilMs) {
+    if (node.entryCount == 0 || !mayPurge(node.minExpiryMs, expiredUntilMs)) {
+      return false;
+    }
+    purgeUnits -= TrieCodec.LEVEL_BYTES;
+    if (TrieNode.fitsPage(node.entryCount, node.byteCount)) {
+      purgeUnits -= node.byteCount + TrieNode.PAGE_BYTES;
+    }
+    return true;
+  }
+
+  private TrieNode rewriteNode(
+      TrieNode node, KeyHash path, int depth, int start, int end, long expiredUntilMs) {
+    if (node instanceof Branch branch && reader.store != null) {
+      PackedGroup draft = reader.openGroup(branch, path, depth).copyAsDraft();
+      reader.markReplaced(branch);
+      rewriteBranch(draft, NodeRecord.TOP_SLOT, path, depth, start, end, expiredUntilMs);
+      return draft.createNode();
     }
     if (node instanceof Branch branch) {
       TrieNode left = reader.openChild(branch, /* isRight= */ false, path, depth);
@@ -76,7 +95,60 @@ final class TrieUpdate {
       return updateChildren(Page.EMPTY, Page.EMPTY, path, depth, start, end, expiredUntilMs);
     }
     int mergedBytes = mergeEntries(reader.openPage((Page) node, path, depth), start, end);
+    reader.markReplaced(node);
     return buildSubtree(mergeBuffer, depth, 0, mergedBytes);
+  }
+
+  /** As {@link #updateNode}, within the draft of a stored state's group. */
+  private void updateSlot(
+      PackedGroup draft,
+      int slot,
+      KeyHash path,
+      int depth,
+      int start,
+      int end,
+      long expiredUntilMs) {
+    if (start == end
+        && !(mayPurge(draft.getMinExpiryMs(slot), expiredUntilMs)
+            && chargePurge(draft.getSummaryNode(slot), expiredUntilMs))) {
+      return;
+    }
+    if (draft.isBranch(slot)) {
+      rewriteBranch(draft, slot, path, depth, start, end, expiredUntilMs);
+    } else {
+      draft.setSubtree(
+          slot, rewriteNode(draft.getChild(slot), path, depth, start, end, expiredUntilMs));
+    }
+  }
+
+  /** As {@link #updateChildren}, within the draft of a stored state's group. */
+  private void rewriteBranch(
+      PackedGroup draft,
+      int slot,
+      KeyHash path,
+      int depth,
+      int start,
+      int end,
+      long expiredUntilMs) {
+    reader.recordSlot(draft, slot);
+    int middle = findFirstRightKey(depth, start, end);
+    int left = 2 * slot;
+    int right = left + 1;
+    updateSlot(
+        draft, left, path, depth + 1, start, middle, depth == 0 ? horizonMs : expiredUntilMs);
+    updateSlot(draft, right, path.setBit(depth), depth + 1, middle, end, expiredUntilMs);
+    if (!draft.hashBranch(slot, hashes)) {
+      draft.setSubtree(
+          slot, joinChildren(draft.getChild(left), draft.getChild(right), path, depth));
+    }
+  }
+
+  private int findFirstRightKey(int depth, int start, int end) {
+    int middle = start;
+    while (middle < end && !keys[middle].isBitSet(depth)) {
+      middle++;
+    }
+    return middle;
   }
 
   private TrieNode updateChildren(
@@ -87,10 +159,7 @@ final class TrieUpdate {
       int start,
       int end,
       long expiredUntilMs) {
-    int middle = start;
-    while (middle < end && !keys[middle].isBitSet(depth)) {
-      middle++;
-    }
+    int middle = findFirstRightKey(depth, start, end);
     TrieNode newLeft =
         updateNode(left, path, depth + 1, start, middle, depth == 0 ? horizonMs : expiredUntilMs);
     TrieNode newRight =

@@ -65,13 +65,10 @@ final class RecordTrees {
 
   NodeRecord readRecord(RecordAddress address, boolean bypassesCache) throws IOException {
     if (!address.isGroup()) {
-      return new NodeRecord(log.readRecord(address), address.toLocator(), _ -> 0);
+      return new LocatedRecord(this, address, log.readRecord(address));
     }
     StoredGroup group = bypassesCache ? readGroupFromDisk(address) : readGroup(address);
-    return new NodeRecord(
-        group.nodeRecord.getBytes(),
-        address.toLocator(),
-        index -> group.getChildAddress(index).toLocator());
+    return new LocatedRecord(this, address, group.nodeRecord.getBytes());
   }
 
   /** Reads a group without adding it to the cache. */
@@ -133,10 +130,10 @@ final class RecordTrees {
       replaced.addSubtree(base.address());
     }
     if (nodeRecord.getChildCount() == 0) {
-      return appendRecord(subtree, nodeRecord.getBytes(), /* isGroup= */ false);
+      return appendRecord(content, nodeRecord.getBytes(), /* isGroup= */ false);
     }
     StoredGroup baseGroup =
-        base != null && base.address().isGroup() ? peekGroup(base.address()) : null;
+        base != null && base.address().isGroup() ? readBaseGroup(content, base.address()) : null;
     if (base != null && baseGroup != null) {
       replaced.addRecord(base.address());
       for (int index = 0; index < baseGroup.nodeRecord.getChildCount(); index++) {
@@ -165,15 +162,23 @@ final class RecordTrees {
         group.setChildAddress(index, writeSubtree(child, baseChild, staged));
       }
     }
-    RecordAddress address = appendRecord(subtree, group.encodeGroup(), /* isGroup= */ true);
+    RecordAddress address = appendRecord(content, group.encodeGroup(), /* isGroup= */ true);
     cache.addGroup(storeNumber, address, group);
     return address;
   }
 
-  private RecordAddress appendRecord(Subtree subtree, byte[] bytes, boolean isGroup)
+  /** A group in memory usually still has the record that it replaces. */
+  private StoredGroup readBaseGroup(Subtree.Content content, RecordAddress address)
+      throws IOException {
+    return content.findOrigin() instanceof LocatedRecord origin && origin.hasAddress(this, address)
+        ? new StoredGroup(origin.getBytes())
+        : peekGroup(address);
+  }
+
+  private RecordAddress appendRecord(Subtree.Content content, byte[] bytes, boolean isGroup)
       throws IOException {
     RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, isGroup);
-    subtree.setLocator(address.toLocator());
+    content.setWrittenRecord(new LocatedRecord(this, address, bytes));
     return address;
   }
 

@@ -39,7 +39,12 @@ final class StoredGroup {
   }
 
   RecordAddress getChildAddress(int index) {
-    return RecordAddress.readAddress(bytes, getAddressOffset(index));
+    return readChildAddress(nodeRecord, index);
+  }
+
+  /** {@code group} has the bytes of a stored group. */
+  static RecordAddress readChildAddress(NodeRecord group, int index) {
+    return RecordAddress.readAddress(group.getBytes(), getAddressOffset(group, index));
   }
 
   void setChildAddress(int index, RecordAddress address) {
@@ -68,8 +73,12 @@ final class StoredGroup {
   }
 
   private int getAddressOffset(int index) {
-    return bytes.length
+    return getAddressOffset(nodeRecord, index);
+  }
+
+  private static int getAddressOffset(NodeRecord group, int index) {
+    return group.getBytes().length
         - TrailingChecksum.BYTES
-        - (nodeRecord.getChildCount() - index) * RecordAddress.BYTES;
+        - (group.getChildCount() - index) * RecordAddress.BYTES;
   }
 }
