@@ -94,6 +94,11 @@ public class NodeRecord {
     return ByteString.copyFrom(bytes, getSummaryOffset(index), Digests.DIGEST_BYTES);
   }
 
+  /** Returns the size of the entries below a child. */
+  public long getChildByteCount(int index) {
+    return BigEndian.readLong(bytes, getSummaryOffset(index) + TrieNode.BYTE_COUNT_OFFSET);
+  }
+
   public boolean hasSameChildHash(int index, NodeRecord other, int otherIndex) {
     int start = getSummaryOffset(index);
     int otherStart = other.getSummaryOffset(otherIndex);
@@ -109,6 +114,12 @@ public class NodeRecord {
   /** Returns by how many levels a child is below this group's top branch. */
   public int getChildLevel(int index) {
     return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(getSlot(index));
+  }
+
+  /** Returns a number that is equal for equal child positions, and ascends as they do. */
+  public int getChildOrder(int index) {
+    int level = getChildLevel(index);
+    return (getSlot(index) << (GROUP_LEVELS - level)) * (GROUP_LEVELS + 1) + level;
   }
 
   /** Returns the position of a child, given the {@code position} of this group. */

@@ -1,4 +1,7 @@
 package io.cordon.pages;
+import io.cordon.execution.NodeRecord;
+import java.util.Arrays;
+import java.util.ArrayList;
 
 import io.cordon.execution.NodePosition;
 import java.io.IOException;
@@ -33,11 +36,28 @@ final class CompactionPass {
   /** Every pass rewrites most groups, so a few large passes write less than many small ones. */
   private static final double MAX_VICTIM_UTILIZATION = 0.85;
 
+  /** A step does not end within a subtree of this size, so its records need no positions. */
+  private static final int MAX_UNDIVIDED_BYTES = 32 << 10;
+
+  /** A larger group is far behind its first descendant, and so outside the current block. */
+  private static final int MAX_ADJACENT_GROUP_BYTES = 768;
+
+  /** The distinct records at one position, which is that of child {@code index} of {@code parent}. */
+  private record Children(StoredGroup parent, int index, List<RecordAddress> addresses) {}
+
+  private interface Relocation {
+    RecordAddress relocateChild(RecordAddress child) throws IOException;
+  }
+
   private final SegmentLog log;
   private final RecordTrees trees;
   private final BlockReader victims;
   private final Set<Integer> victimIds = new HashSet<>();
-  private NodePosition nextPosition = NodePosition.ROOT;
+  
+/** {@link #victimIds} in ascending order, for the lookup of each record. */
+ private int[] sortedVictimIds = new int[0];
+
+ private NodePosition nextPosition = NodePosition.ROOT;
   private int remainingReads;
   private boolean suspended;
 
@@ -79,6 +99,7 @@ final class CompactionPass {
       }
     }
     log.sealSegments(victimIds);
+ sortedVictimIds = victimIds.stream().mapToInt(id -> id).sorted().toArray();
     return candidates.isEmpty() || !victimIds.isEmpty();
   }
 
@@ -119,70 +140,104 @@ final class CompactionPass {
       suspended = true;
       return;
     }
-    remainingReads -= records.size();
     Map<RecordAddress, StoredGroup> groups = new LinkedHashMap<>();
     for (Map.Entry<RecordAddress, RecordAddress> entry : records.entrySet()) {
-      RecordAddress address = entry.getKey();
-      if (address.isGroup()) {
-        groups.put(
-            address,
-            isInVictim(address)
-                ? StoredGroup.decodeGroup(address, victims.readRecord(address))
-                : trees.peekGroup(address));
-      } else if (isInVictim(address)) {
-        entry.setValue(replaceRecord(address, victims.readRecord(address)));
+      if (entry.getKey().isGroup()) {
+        remainingReads--;
+ groups.put(entry.getKey(), readGroup(entry.getKey()));
+      } else {
+        entry.setValue(relocateSubtree(entry.getKey()));
       }
     }
     Map<RecordAddress, RecordAddress> movedChildren = relocateChildren(position, groups.values());
     for (Map.Entry<RecordAddress, StoredGroup> entry : groups.entrySet()) {
-      records.put(entry.getKey(), relocateGroup(entry.getKey(), entry.getValue(), movedChildren));
+      records.put(
+          entry.getKey(),
+          relocateGroup(
+              entry.getKey(), entry.getValue(), child -> movedChildren.getOrDefault(child, child)));
     }
   }
 
   private Map<RecordAddress, RecordAddress> relocateChildren(
       NodePosition position, Collection<StoredGroup> groups) throws IOException {
-    Map<NodePosition, Map<RecordAddress, RecordAddress>> childrenByPosition = new TreeMap<>();
+    Map<Integer, Children> childrenByOrder = new TreeMap<>();
     for (StoredGroup group : groups) {
       for (int index = 0; index < group.nodeRecord.getChildCount(); index++) {
         RecordAddress child = group.getChildAddress(index);
         if (child.isGroup() || isInVictim(child)) {
-          childrenByPosition
-              .computeIfAbsent(
-                  group.nodeRecord.getChildPosition(position, index), _ -> new LinkedHashMap<>())
-              .put(child, child);
+          int order = group.nodeRecord.getChildOrder(index);
+          if (!childrenByOrder.containsKey(order)) {
+            childrenByOrder.put(order, new Children(group, index, new ArrayList<>(2)));
+          }
+          List<RecordAddress> addresses = childrenByOrder.get(order).addresses;
+          if (!addresses.contains(child)) {
+            addresses.add(child);
+          }
         }
       }
     }
+    // A subtree to the left of nextPosition is finished, which only relocateRecords checks.
+    boolean isUnvisited = position.compareTo(nextPosition) >= 0;
     Map<RecordAddress, RecordAddress> movedChildren = new HashMap<>();
-    for (Map.Entry<NodePosition, Map<RecordAddress, RecordAddress>> entry :
-        childrenByPosition.entrySet()) {
-      relocateRecords(entry.getKey(), entry.getValue());
-      movedChildren.putAll(entry.getValue());
+    for (Children children : childrenByOrder.values()) {
+      NodeRecord parent = children.parent.nodeRecord;
+      if (isUnvisited
+          && !suspended
+          && remainingReads > 0
+          && children.addresses.size() == 1
+          && parent.getChildByteCount(children.index) <= MAX_UNDIVIDED_BYTES) {
+        RecordAddress child = children.addresses.getFirst();
+        movedChildren.put(child, relocateSubtree(child));
+      } else {
+        Map<RecordAddress, RecordAddress> records = new LinkedHashMap<>();
+        children.addresses.forEach(child -> records.put(child, child));
+        relocateRecords(parent.getChildPosition(position, children.index), records);
+        movedChildren.putAll(records);
+      }
     }
     return movedChildren;
   }
 
-  private RecordAddress relocateGroup(
-      RecordAddress address, StoredGroup group, Map<RecordAddress, RecordAddress> movedChildren)
+  /** Relocates a whole subtree that no other record at its position shares a descendant with. */
+  private RecordAddress relocateSubtree(RecordAddress address) throws IOException {
+    if (address.isGroup()) {
+      remainingReads--;
+      return relocateGroup(address, readGroup(address), this::relocateSubtree);
+    }
+    if (!isInVictim(address)) {
+      return address;
+    }
+    remainingReads--;
+    log.releaseRecord(address);
+    return victims.copyPage(address);
+  }
+
+  private RecordAddress relocateGroup(RecordAddress address, StoredGroup group, Relocation relocation)
       throws IOException {
     boolean changed = isInVictim(address);
     StoredGroup draft = group.copyAsDraft();
     for (int index = 0; index < group.nodeRecord.getChildCount(); index++) {
       RecordAddress child = group.getChildAddress(index);
-      if (movedChildren.get(child) instanceof RecordAddress moved && !moved.equals(child)) {
+      RecordAddress moved = relocation.relocateChild(child);
+      if (!moved.equals(child)) {
         draft.setChildAddress(index, moved);
         changed = true;
       }
     }
-    return changed ? replaceRecord(address, draft.encodeGroup()) : address;
+    if (!changed) {
+      return address;
+    }
+    log.releaseRecord(address);
+    return log.appendRecord(SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
   }
 
-  private RecordAddress replaceRecord(RecordAddress address, byte[] bytes) throws IOException {
-    log.releaseRecord(address);
-    return log.appendRecord(SegmentLog.Generation.RELOCATED, bytes, address.isGroup());
+  private StoredGroup readGroup(RecordAddress address) throws IOException {
+    return isInVictim(address) && address.length() <= MAX_ADJACENT_GROUP_BYTES
+        ? StoredGroup.decodeGroup(address, victims.readRecord(address))
+        : trees.peekGroup(address);
   }
 
   private boolean isInVictim(RecordAddress address) {
-    return victimIds.contains(address.segmentId());
+    return Arrays.binarySearch(sortedVictimIds, address.segmentId()) >= 0;
   }
 }

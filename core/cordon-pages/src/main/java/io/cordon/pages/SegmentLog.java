@@ -34,7 +34,7 @@ final class SegmentLog {
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final int SEGMENTS_PER_STATE = 16;
-  private static final int WRITE_BUFFER_BYTES = 64 << 10;
+  
 
   private static final int IMPORT_SEGMENT_BYTES = 4 << 20;
 
@@ -58,7 +58,7 @@ final class SegmentLog {
   private final DiskBudget budget;
   private final Map<Integer, Segment> segmentsById = new ConcurrentHashMap<>();
   private final Map<Generation, Segment> heads = new EnumMap<>(Generation.class);
-  private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
+  private final AppendBuffer writeBuffer = new AppendBuffer(this::writeBufferedBytes);
   private @Nullable Segment bufferedSegment;
   private volatile int lastSegmentId;
   private boolean hasNewFiles;
@@ -66,6 +66,9 @@ final class SegmentLog {
   private int minSegmentBytes = MIN_SEGMENT_BYTES;
   private DiskBudget.Purpose purpose = DiskBudget.Purpose.VERSION;
   private long chargedBytes;
+
+ /** The size at which a head is full. It is computed only when a head exceeds it. */
+ private int segmentBytes;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
   private boolean manifestUncertain;
@@ -117,33 +120,40 @@ final class SegmentLog {
     }
   }
 
-  /** Returns at most {@code maxBytes} of a segment that has no buffered record. */
-  byte[] readBlock(int segmentId, int offset, int maxBytes) throws IOException {
-    int fileBytes = segmentsById.get(segmentId) instanceof Segment segment ? segment.fileBytes : 0;
-    return readRecord(
-        new RecordAddress(
-            segmentId, offset, Math.clamp(fileBytes - offset, 0, maxBytes), /* isGroup= */ false));
+  /** Reads from a segment that has no buffered record, and returns the number of bytes. */
+  int readBlock(int segmentId, int offset, byte[] output) throws IOException {
+    if (!(segmentsById.get(segmentId) instanceof Segment segment)) {
+      return 0;
+    }
+    int length = Math.clamp(segment.fileBytes - offset, 0, output.length);
+    files.readIntoArray(segment.fileName, offset, output, length);
+    return length;
   }
 
   RecordAddress appendRecord(Generation generation, byte[] bytes, boolean isGroup)
       throws IOException {
+    return appendRecord(generation, bytes, /* offset= */ 0, bytes.length, isGroup);
+  }
 
+  RecordAddress appendRecord(
+      Generation generation, byte[] bytes, int offset, int length, boolean isGroup)
+      throws IOException {
     Segment head = heads.get(generation);
-    if (head == null || !head.equals(bufferedSegment) || bytes.length > writeBuffer.remaining()) {
-      flushRecords();
-      if (head == null || head.fileBytes >= computeSegmentBytes()) {
-        head = registerSegment(Math.incrementExact(lastSegmentId));
-        heads.put(generation, head);
-        hasNewFiles = true;
-      }
-      bufferedSegment = head;
+    if (head == null || isFull(head)) {
+      head = registerSegment(Math.incrementExact(lastSegmentId));
+      heads.put(generation, head);
+      hasNewFiles = true;
     }
-    RecordAddress address = new RecordAddress(head.id, head.fileBytes, bytes.length, isGroup);
-    writeBuffer.put(bytes);
-    head.fileBytes += bytes.length;
-    head.liveBytes += bytes.length;
+    if (!head.equals(bufferedSegment)) {
+      flushRecords();
+      bufferedSegment = head;
+      writeBuffer.startAt(head.fileBytes);
+    }
+    RecordAddress address = new RecordAddress(head.id, head.fileBytes, length, isGroup);
+    head.fileBytes += length;
+    head.liveBytes += length;
     head.unsynced = true;
-
+    writeBuffer.appendBytes(bytes, offset, length);
     return address;
   }
 
@@ -190,14 +200,19 @@ final class SegmentLog {
   }
 
   void flushRecords() throws IOException {
-    if (bufferedSegment instanceof Segment segment) {
-      chargedBytes += writeBuffer.position();
-      budget.chargeBytes(purpose, writeBuffer.position());
-      files.writeBytes(
-          segment.fileName, segment.fileBytes - writeBuffer.position(), writeBuffer.flip());
-      writeBuffer.clear();
-      bufferedSegment = null;
-    }
+    writeBuffer.flushBytes();
+  }
+
+  private void writeBufferedBytes(long offset, ByteBuffer bytes) throws IOException {
+    chargedBytes += bytes.remaining();
+    budget.chargeBytes(purpose, bytes.remaining());
+    files.writeBytes(Objects.requireNonNull(bufferedSegment).fileName, offset, bytes);
+  }
+
+  private void releaseBuffer() {
+    writeBuffer.releaseMemory();
+    bufferedSegment = null;
+    segmentBytes = 0;
   }
 
   /** The caller has established that nothing reaches the record any more. */
@@ -233,7 +248,8 @@ final class SegmentLog {
   /** Makes the records durable, then a manifest with {@code versions}, then deletes dead files. */
   void commitChanges(List<StoredRoot> versions) throws IOException {
     flushRecords();
-    Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
+ releaseBuffer();
+ Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
     List<String> unsyncedNames = new ArrayList<>(List.of(Manifest.DRAFT_FILE_NAME));
     for (Segment segment : segmentsById.values()) {
       if (segment.unsynced) {
@@ -267,8 +283,7 @@ final class SegmentLog {
 
   void rollBackChanges() {
     heads.clear();
-    writeBuffer.clear();
-    bufferedSegment = null;
+    releaseBuffer();
     for (Segment segment : segmentsById.values()) {
       segment.liveBytes = committed.liveBytesBySegment().getOrDefault(segment.id, 0);
       segment.unsynced = false;
@@ -324,8 +339,11 @@ final class SegmentLog {
     return segmentsById.values().stream().mapToLong(segment -> segment.liveBytes).sum();
   }
 
-  private int computeSegmentBytes() {
-    return Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
+  private boolean isFull(Segment head) {
+    if (head.fileBytes >= segmentBytes) {
+      segmentBytes = Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
+    }
+    return head.fileBytes >= segmentBytes;
   }
 
   private void addExistingFile(String name, long fileBytes) {

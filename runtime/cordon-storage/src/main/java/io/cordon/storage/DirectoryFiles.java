@@ -79,7 +79,14 @@ final class DirectoryFiles implements StoreFiles {
 
   @Override
   public byte[] readBytes(String name, long offset, int length) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
+    byte[] bytes = new byte[length];
+    readIntoArray(name, offset, bytes, length);
+    return bytes;
+  }
+
+  @Override
+  public void readIntoArray(String name, long offset, byte[] output, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(output, 0, length);
     OpenFile file = acquireFile(name, /* createsFile= */ false);
     try {
       while (bytes.hasRemaining()) {
@@ -91,7 +98,7 @@ final class DirectoryFiles implements StoreFiles {
     } finally {
       cache.releaseFile(file);
     }
-    return bytes.array();
+    
   }
 
   @Override

@@ -14,6 +14,11 @@ public interface StoreFiles extends Closeable {
   /** Throws if the file ends first. */
   byte[] readBytes(String name, long offset, int length) throws IOException;
 
+  /** As {@link #readBytes}, into the first {@code length} bytes of {@code output}. */
+  default void readIntoArray(String name, long offset, byte[] output, int length) throws IOException {
+    System.arraycopy(readBytes(name, offset, length), 0, output, 0, length);
+  }
+
   /** Writes the remaining bytes. A write at offset 0 creates the file if it is missing. */
   void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException;
 
