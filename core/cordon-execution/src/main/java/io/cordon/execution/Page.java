@@ -63,6 +63,13 @@ final class Page extends TrieNode {
     return entryCount == 0 ? EMPTY : new Page(bytes, entryCount, minExpiryMs);
   }
 
+  /**
+   * Returns a page with the hash of {@code entries}, and totals that are right if it equals this.
+   */
+  Page hashEntries(byte[] entries) {
+    return new Page(entries, (int) entryCount, minExpiryMs);
+  }
+
   static long getExpiryMs(byte[] bytes, int offset) {
     return BigEndian.readLong(bytes, offset + KeyHash.BYTES);
   }

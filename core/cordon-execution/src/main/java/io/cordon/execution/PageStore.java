@@ -28,6 +28,11 @@ public interface PageStore {
     return null;
   }
 
+  /** As {@link #readRecordAt}, for the entries of a page, which then need no copy. */
+  default byte @Nullable [] readEntriesAt(long locator) throws IOException {
+    return null;
+  }
+
   /** Like {@link #readRecord}, but reads the disk even if the store has the record in memory. */
   default NodeRecord readUncachedRecord(NodePosition position, ByteString hash) throws IOException {
     return readRecord(position, hash);

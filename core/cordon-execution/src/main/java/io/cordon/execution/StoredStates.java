@@ -92,11 +92,21 @@ public final class StoredStates {
   /** Returns a loaded copy of {@code node}, or null unless its locator leads to its hash. */
   @Nullable TrieNode readFromLocator(TrieNode node) {
     try {
-      TrieNode loadedCopy =
-          node.locator != 0 && store.readRecordAt(node.locator) instanceof NodeRecord nodeRecord
-              ? nodeRecord.decodeNode()
-              : null;
-      return node.equals(loadedCopy) ? loadedCopy : null;
+      long locator = node.locator;
+      TrieNode loadedCopy = null;
+      if (locator != 0 && node instanceof Page page) {
+        loadedCopy =
+            store.readEntriesAt(locator) instanceof byte[] entries
+                ? page.hashEntries(entries)
+                : null;
+      } else if (locator != 0 && store.readRecordAt(locator) instanceof NodeRecord nodeRecord) {
+        loadedCopy = nodeRecord.decodeNode();
+      }
+      if (loadedCopy == null || !loadedCopy.equals(node)) {
+        return null;
+      }
+      loadedCopy.setLocator(locator);
+      return loadedCopy;
     } catch (IOException | RuntimeException _) {
       // Only the search by position can tell a moved record from a damaged one.
       return null;

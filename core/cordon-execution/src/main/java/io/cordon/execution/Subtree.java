@@ -129,8 +129,17 @@ public final class Subtree {
     return new Content();
   }
 
-  /** The node must be a page. */
-  byte[] readEntries() {
+  public boolean isPage() {
+    return node instanceof Page;
+  }
+
+  /** Tells a page the {@link PageStore#readRecordAt locator} of its new record. */
+  public void setLocator(long locator) {
+    node.setLocator(locator);
+  }
+
+  /** The node must be a page. The caller must not modify the array. */
+  public byte[] readEntries() {
     return ((Page) node).bytes instanceof byte[] bytes ? bytes : readCopy().readEntries();
   }
 

@@ -1,10 +1,10 @@
 package io.cordon.pages;
-import io.cordon.execution.NodeRecord;
-import java.util.Arrays;
-import java.util.ArrayList;
 
 import io.cordon.execution.NodePosition;
+import io.cordon.execution.NodeRecord;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +42,9 @@ final class CompactionPass {
   /** A larger group is far behind its first descendant, and so outside the current block. */
   private static final int MAX_ADJACENT_GROUP_BYTES = 768;
 
-  /** The distinct records at one position, which is that of child {@code index} of {@code parent}. */
+  /**
+   * The distinct records at one position, which is that of child {@code index} of {@code parent}.
+   */
   private record Children(StoredGroup parent, int index, List<RecordAddress> addresses) {}
 
   private interface Relocation {
@@ -53,11 +55,11 @@ final class CompactionPass {
   private final RecordTrees trees;
   private final BlockReader victims;
   private final Set<Integer> victimIds = new HashSet<>();
-  
-/** {@link #victimIds} in ascending order, for the lookup of each record. */
- private int[] sortedVictimIds = new int[0];
 
- private NodePosition nextPosition = NodePosition.ROOT;
+  /** {@link #victimIds} in ascending order, for the lookup of each record. */
+  private int[] sortedVictimIds = new int[0];
+
+  private NodePosition nextPosition = NodePosition.ROOT;
   private int remainingReads;
   private boolean suspended;
 
@@ -99,7 +101,7 @@ final class CompactionPass {
       }
     }
     log.sealSegments(victimIds);
- sortedVictimIds = victimIds.stream().mapToInt(id -> id).sorted().toArray();
+    sortedVictimIds = victimIds.stream().mapToInt(id -> id).sorted().toArray();
     return candidates.isEmpty() || !victimIds.isEmpty();
   }
 
@@ -144,7 +146,7 @@ final class CompactionPass {
     for (Map.Entry<RecordAddress, RecordAddress> entry : records.entrySet()) {
       if (entry.getKey().isGroup()) {
         remainingReads--;
- groups.put(entry.getKey(), readGroup(entry.getKey()));
+        groups.put(entry.getKey(), readGroup(entry.getKey()));
       } else {
         entry.setValue(relocateSubtree(entry.getKey()));
       }
@@ -212,8 +214,8 @@ final class CompactionPass {
     return victims.copyPage(address);
   }
 
-  private RecordAddress relocateGroup(RecordAddress address, StoredGroup group, Relocation relocation)
-      throws IOException {
+  private RecordAddress relocateGroup(
+      RecordAddress address, StoredGroup group, Relocation relocation) throws IOException {
     boolean changed = isInVictim(address);
     StoredGroup draft = group.copyAsDraft();
     for (int index = 0; index < group.nodeRecord.getChildCount(); index++) {
@@ -228,7 +230,8 @@ final class CompactionPass {
       return address;
     }
     log.releaseRecord(address);
-    return log.appendRecord(SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
+    return log.appendRecord(
+        SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
   }
 
   private StoredGroup readGroup(RecordAddress address) throws IOException {

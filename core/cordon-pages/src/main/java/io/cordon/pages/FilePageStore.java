@@ -96,6 +96,13 @@ public final class FilePageStore implements PageStore, Closeable {
   }
 
   @Override
+  public byte @Nullable [] readEntriesAt(long locator) throws IOException {
+    return log.resolveLocator(locator) instanceof RecordAddress address
+        ? log.readPage(address)
+        : null;
+  }
+
+  @Override
   public NodeRecord readUncachedRecord(NodePosition position, ByteString hash) throws IOException {
     return readWithRetry(position, hash, /* bypassesCache= */ true);
   }

@@ -110,9 +110,11 @@ final class RecordTrees {
       return RecordAddress.NONE;
     }
     if (staged.get(subtree.getPosition()) instanceof StoredRoot replacement) {
-      return replacement.hash().equals(subtree.getHash())
-          ? replacement.address()
-          : writeRecord(subtree, replacement, staged);
+      if (replacement.hash().equals(subtree.getHash())) {
+        return replacement.address();
+      }
+      log.flushRecords();
+      return writeRecord(subtree, replacement, staged);
     }
     return base != null
             && base.hash().equals(subtree.getHash())
@@ -124,14 +126,16 @@ final class RecordTrees {
   private RecordAddress writeRecord(
       Subtree subtree, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
       throws IOException {
-    Subtree.Content content = subtree.readContent();
-    NodeRecord nodeRecord = content.getRecord();
-    if (base != null && (nodeRecord.getChildCount() == 0 || !base.address().isGroup())) {
+    if (base != null && (subtree.isPage() || !base.address().isGroup())) {
       replaced.addSubtree(base.address());
     }
-    if (nodeRecord.getChildCount() == 0) {
-      return appendRecord(content, nodeRecord.getBytes(), /* isGroup= */ false);
+    if (subtree.isPage()) {
+      RecordAddress address = log.appendPage(subtree.readEntries());
+      subtree.setLocator(address.toLocator());
+      return address;
     }
+    Subtree.Content content = subtree.readContent();
+    NodeRecord nodeRecord = content.getRecord();
     StoredGroup baseGroup =
         base != null && base.address().isGroup() ? readBaseGroup(content, base.address()) : null;
     if (base != null && baseGroup != null) {
@@ -162,8 +166,13 @@ final class RecordTrees {
         group.setChildAddress(index, writeSubtree(child, baseChild, staged));
       }
     }
-    RecordAddress address = appendRecord(content, group.encodeGroup(), /* isGroup= */ true);
-    cache.addGroup(storeNumber, address, group);
+    byte[] bytes = group.encodeGroup();
+    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, /* isGroup= */ true);
+    content.setWrittenRecord(new LocatedRecord(this, address, bytes));
+    // A new subtree, as in an import, is no likelier to be read than any other.
+    if (baseGroup != null) {
+      cache.addGroup(storeNumber, address, group);
+    }
     return address;
   }
 
@@ -175,20 +184,15 @@ final class RecordTrees {
         : peekGroup(address);
   }
 
-  private RecordAddress appendRecord(Subtree.Content content, byte[] bytes, boolean isGroup)
-      throws IOException {
-    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, isGroup);
-    content.setWrittenRecord(new LocatedRecord(this, address, bytes));
-    return address;
-  }
-
   /**
    * Releases the records of the {@code removed} trees that no {@code retained} tree reaches. What
    * an unreadable group hides stays counted as live until its segment is compacted. The last of
    * {@code removed} goes first, and none may lie below a later one.
    */
   void releaseTrees(List<StoredRoot> removed, List<StoredRoot> retained) throws IOException {
-    log.flushRecords();
+    if (!removed.isEmpty()) {
+      log.flushRecords();
+    }
     List<StoredRoot> remaining = new ArrayList<>(retained);
     remaining.addAll(removed);
     while (remaining.size() > retained.size()) {

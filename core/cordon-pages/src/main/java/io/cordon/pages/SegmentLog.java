@@ -31,10 +31,13 @@ final class SegmentLog {
   record Usage(int segmentId, long fileBytes, long liveBytes) {}
 
   private static final String FILE_SUFFIX = ".pages";
+
+  /** The child count of a page's record. */
+  private static final byte[] PAGE_HEADER = {0};
+
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final int SEGMENTS_PER_STATE = 16;
-  
 
   private static final int IMPORT_SEGMENT_BYTES = 4 << 20;
 
@@ -67,8 +70,8 @@ final class SegmentLog {
   private DiskBudget.Purpose purpose = DiskBudget.Purpose.VERSION;
   private long chargedBytes;
 
- /** The size at which a head is full. It is computed only when a head exceeds it. */
- private int segmentBytes;
+  /** The size at which a head is full. It is computed only when a head exceeds it. */
+  private int segmentBytes;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
   private boolean manifestUncertain;
@@ -138,6 +141,32 @@ final class SegmentLog {
   RecordAddress appendRecord(
       Generation generation, byte[] bytes, int offset, int length, boolean isGroup)
       throws IOException {
+    RecordAddress address = allocateRecord(generation, length, isGroup);
+    writeBuffer.appendBytes(bytes, offset, length);
+    return address;
+  }
+
+  /** Appends the record of a new page, without a copy of its {@code entries}. */
+  RecordAddress appendPage(byte[] entries) throws IOException {
+    RecordAddress address =
+        allocateRecord(Generation.NEW, PAGE_HEADER.length + entries.length, /* isGroup= */ false);
+    writeBuffer.appendBytes(PAGE_HEADER, 0, PAGE_HEADER.length);
+    writeBuffer.appendBytes(entries, 0, entries.length);
+    return address;
+  }
+
+  /** Returns the entries of the page at {@code address}. */
+  byte[] readPage(RecordAddress address) throws IOException {
+    return readRecord(
+        new RecordAddress(
+            address.segmentId(),
+            address.offset() + PAGE_HEADER.length,
+            address.length() - PAGE_HEADER.length,
+            /* isGroup= */ false));
+  }
+
+  private RecordAddress allocateRecord(Generation generation, int length, boolean isGroup)
+      throws IOException {
     Segment head = heads.get(generation);
     if (head == null || isFull(head)) {
       head = registerSegment(Math.incrementExact(lastSegmentId));
@@ -153,7 +182,6 @@ final class SegmentLog {
     head.fileBytes += length;
     head.liveBytes += length;
     head.unsynced = true;
-    writeBuffer.appendBytes(bytes, offset, length);
     return address;
   }
 
@@ -248,8 +276,8 @@ final class SegmentLog {
   /** Makes the records durable, then a manifest with {@code versions}, then deletes dead files. */
   void commitChanges(List<StoredRoot> versions) throws IOException {
     flushRecords();
- releaseBuffer();
- Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
+    releaseBuffer();
+    Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
     List<String> unsyncedNames = new ArrayList<>(List.of(Manifest.DRAFT_FILE_NAME));
     for (Segment segment : segmentsById.values()) {
       if (segment.unsynced) {
@@ -341,7 +369,8 @@ final class SegmentLog {
 
   private boolean isFull(Segment head) {
     if (head.fileBytes >= segmentBytes) {
-      segmentBytes = Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
+      segmentBytes =
+          Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
     }
     return head.fileBytes >= segmentBytes;
   }

@@ -139,8 +139,13 @@ public final class StateFile {
       @Override
       public ByteString readNextChunk() throws IOException {
         try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
-          readHeader(input);
-          input.skipNBytes(offset);
+          // Reading the evicted header again would start the kernel's readahead there.
+          if (offset == 0) {
+            readHeader(input);
+            offset = MAGIC.length + Integer.BYTES;
+          } else {
+            input.skipNBytes(offset);
+          }
           ByteString chunk = readChunk(input);
           offset += Integer.BYTES + chunk.size();
           PageCache.evictPages(file, offset);

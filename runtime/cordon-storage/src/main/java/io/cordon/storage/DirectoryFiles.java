@@ -85,7 +85,8 @@ final class DirectoryFiles implements StoreFiles {
   }
 
   @Override
-  public void readIntoArray(String name, long offset, byte[] output, int length) throws IOException {
+  public void readIntoArray(String name, long offset, byte[] output, int length)
+      throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(output, 0, length);
     OpenFile file = acquireFile(name, /* createsFile= */ false);
     try {
@@ -98,7 +99,6 @@ final class DirectoryFiles implements StoreFiles {
     } finally {
       cache.releaseFile(file);
     }
-    
   }
 
   @Override

@@ -15,7 +15,8 @@ public interface StoreFiles extends Closeable {
   byte[] readBytes(String name, long offset, int length) throws IOException;
 
   /** As {@link #readBytes}, into the first {@code length} bytes of {@code output}. */
-  default void readIntoArray(String name, long offset, byte[] output, int length) throws IOException {
+  default void readIntoArray(String name, long offset, byte[] output, int length)
+      throws IOException {
     System.arraycopy(readBytes(name, offset, length), 0, output, 0, length);
   }
 

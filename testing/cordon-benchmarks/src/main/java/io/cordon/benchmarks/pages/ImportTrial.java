@@ -1,9 +1,7 @@
 package io.cordon.benchmarks.pages;
-import com.sun.management.OperatingSystemMXBean;
-import java.util.List;
-import io.cordon.manager.StateFile;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.OperatingSystemMXBean;
 import io.cordon.execution.ChunkReader;
 import io.cordon.execution.NodeCache;
 import io.cordon.execution.ObjectState;
@@ -11,6 +9,7 @@ import io.cordon.execution.PageStore;
 import io.cordon.execution.StateChunk;
 import io.cordon.execution.StateImporter;
 import io.cordon.execution.StoredStates;
+import io.cordon.manager.StateFile;
 import io.cordon.pages.PageDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.storage.StateDirectories;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -28,7 +28,7 @@ public final class ImportTrial {
   private static final long GROUP_CACHE_BYTES = 115 << 20;
 
   /** As in a replica. */
-  private static final int CHUNKS_PER_SAVE = Integer.getInteger("save.chunks", 24);
+  private static final int CHUNKS_PER_SAVE = 24;
 
   private ImportTrial() {}
 
@@ -43,6 +43,7 @@ public final class ImportTrial {
     System.out.println("measuring");
     long startNs = System.nanoTime();
     long startCpuNs = readProcessCpuNs();
+    long startThreadNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     StateImporter importer = new StateImporter(states, root, List.of());
     ChunkReader reader = StateFile.createReader(file);
     for (int index = 0; !importer.isComplete(); index++) {
@@ -55,8 +56,11 @@ public final class ImportTrial {
     double gigabytes = state.getByteCount() / 1e9;
     System.out.printf(
         Locale.ROOT,
-        "cpu_s/gb=%.2f elapsed_s/gb=%.2f state_bytes=%d%n",
+        "cpu_s/gb=%.2f main_thread_s/gb=%.2f elapsed_s/gb=%.2f state_bytes=%d%n",
         (readProcessCpuNs() - startCpuNs) / 1e9 / gigabytes,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startThreadNs)
+            / 1e9
+            / gigabytes,
         (System.nanoTime() - startNs) / 1e9 / gigabytes,
         state.getByteCount());
     Runtime.getRuntime().halt(0);
@@ -68,7 +72,6 @@ public final class ImportTrial {
 
   /** Includes the compilers, because a new host has compiled nothing yet. */
   private static long readProcessCpuNs() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-        .getProcessCpuTime();
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }
