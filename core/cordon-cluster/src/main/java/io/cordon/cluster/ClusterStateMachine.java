@@ -39,6 +39,7 @@ import io.cordon.cluster.suspicion.Exclusions;
 import io.cordon.cluster.suspicion.Restarts;
 import io.cordon.cluster.suspicion.Suspicion;
 import io.cordon.cluster.upgrade.CapacityUpgrade;
+import io.cordon.cluster.upgrade.JdkElection;
 import io.cordon.cluster.upgrade.VersionActivation;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.Endorsements;
@@ -95,7 +96,6 @@ public final class ClusterStateMachine {
   private final Suspicion suspicion;
   private final Ordering ordering;
   private final Checkpoints checkpoints;
-
   private final LostBatches lostBatches;
   private final Complaints complaints;
   private final Joins joins;
@@ -131,11 +131,9 @@ public final class ClusterStateMachine {
     ordering = new Ordering(state, suspicion);
     hostSelector = new HostSelector(state);
     checkpoints = new Checkpoints(state, viewChanges);
-
     lostBatches = new LostBatches(state, viewChanges, ordering, checkpoints);
     complaints = new Complaints(state);
     joins = new Joins(state);
-
     reconciler = new PlacementReconciler(state, viewChanges, purgatory, hostSelector, joins);
     epochs = new Epochs(state, viewChanges, suspicion);
     exclusions = new Exclusions(state, epochs);
@@ -207,7 +205,7 @@ public final class ClusterStateMachine {
     if (sweepDue) {
       sweepDeadlines();
     }
-    applySanctions(sweepDue);
+    applySanctions(sweepDue, blocks);
     splitQueue.advanceSplits(sweepDue);
     if (sweepDue || changes.placementRequired) {
       reconciler.reconcileGroups(sweepDue);
@@ -388,6 +386,7 @@ public final class ClusterStateMachine {
     payload
         .getMemoryReportsList()
         .forEach(report -> hostSelector.applyMemoryReport(domain, report));
+    payload.getJdkReportsList().forEach(report -> JdkElection.applyReport(state, domain, report));
     payload
         .getClockAheadReportsList()
         .forEach(ahead -> timeConfirmation.applyReport(domain, ahead));
@@ -440,7 +439,7 @@ public final class ClusterStateMachine {
     }
   }
 
-  private void applySanctions(boolean sweepDue) {
+  private void applySanctions(boolean sweepDue, List<DomainBlock> blocks) {
     // An epoch change can lower the threshold or raise the cap, so the sweep checks too.
     if (sweepDue || state.changes.accusationsChanged) {
       exclusions.excludeDomains();
@@ -448,6 +447,7 @@ public final class ClusterStateMachine {
     suspicion.convictSuspects();
     viewChanges.removeResignedReplicas();
     CapacityUpgrade.applyIfPending(state, epochs);
+    activation.stateQuorumRule(epochs, blocks);
     operatorChanges.applyChanges(sweepDue);
     if (state.changes.update.hasMembership()) {
       complaints.updateLevels();

@@ -5,7 +5,6 @@ import io.cordon.protocol.crypto.Digests;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
  * The unit that a {@link PageStore} reads and writes: a page, or a <em>group</em>, which is a
@@ -19,7 +18,7 @@ import java.util.function.IntToLongFunction;
  * <p>A group of a directory has {@link #DIRECTORY_FLAG} in its first byte. It ends with the {@link
  * ResultTotals} of each child, and the directory's slot (2 bytes) of its top branch.
  */
-public final class NodeRecord {
+public class NodeRecord {
   /** See journal/page-store.md for the other values that were measured. */
   public static final int GROUP_LEVELS = 4;
 
@@ -31,24 +30,23 @@ public final class NodeRecord {
   private static final int DIRECTORY_FLAG = 0x40;
 
   private final byte[] bytes;
-  private final long locator;
-  private final IntToLongFunction childLocators;
 
   /**
    * Takes ownership of {@code bytes}, which {@link #getBytes} returned. A store may have added its
    * own bytes after those of a group.
    */
   public NodeRecord(byte[] bytes) {
-    this(bytes, /* locator= */ 0, _ -> 0);
+    this.bytes = bytes;
   }
 
-  /**
-   * Adds the {@link PageStore#readRecordAt locators} of the record, and of its children by index.
-   */
-  public NodeRecord(byte[] bytes, long locator, IntToLongFunction childLocators) {
-    this.bytes = bytes;
-    this.locator = locator;
-    this.childLocators = childLocators;
+  /** Returns the {@link PageStore#readRecordAt locator} of this record, or 0. */
+  public long getLocator() {
+    return 0;
+  }
+
+  /** Returns the locator of a child's record, or 0. */
+  public long getChildLocator(int index) {
+    return 0;
   }
 
   static NodeRecord encodePage(byte[] entries) {
@@ -96,6 +94,11 @@ public final class NodeRecord {
     return ByteString.copyFrom(bytes, getSummaryOffset(index), Digests.DIGEST_BYTES);
   }
 
+  /** Returns the size of the entries below a child. */
+  public long getChildByteCount(int index) {
+    return BigEndian.readLong(bytes, getSummaryOffset(index) + TrieNode.BYTE_COUNT_OFFSET);
+  }
+
   public boolean hasSameChildHash(int index, NodeRecord other, int otherIndex) {
     int start = getSummaryOffset(index);
     int otherStart = other.getSummaryOffset(otherIndex);
@@ -111,6 +114,12 @@ public final class NodeRecord {
   /** Returns by how many levels a child is below this group's top branch. */
   public int getChildLevel(int index) {
     return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(getSlot(index));
+  }
+
+  /** Returns a number that is equal for equal child positions, and ascends as they do. */
+  public int getChildOrder(int index) {
+    int level = getChildLevel(index);
+    return (getSlot(index) << (GROUP_LEVELS - level)) * (GROUP_LEVELS + 1) + level;
   }
 
   /** Returns the position of a child, given the {@code position} of this group. */
@@ -150,7 +159,7 @@ public final class NodeRecord {
   /** Returns a new loaded node, whose hash the caller compares. Damage can cause any exception. */
   TrieNode decodeNode() {
     TrieNode node = decodeContent();
-    node.setLocator(locator);
+    node.setLocator(getLocator());
     return node;
   }
 
@@ -161,18 +170,7 @@ public final class NodeRecord {
     }
     return getChildCount() == 0
         ? Page.wrapEntries(Arrays.copyOfRange(bytes, 1, bytes.length))
-        : decodeSlot(TOP_SLOT);
-  }
-
-  private TrieNode decodeSlot(int slot) {
-    int index = findSlot(slot);
-    if (index >= 0) {
-      TrieNode child = TrieNode.readSummary(bytes, getSummaryOffset(index));
-      child.setLocator(childLocators.applyAsLong(index));
-      return child;
-    }
-    checkBranchSlot(slot);
-    return new Branch(decodeSlot(2 * slot), decodeSlot(2 * slot + 1));
+        : PackedGroup.decodeGroup(this).createNode();
   }
 
   private DirectoryNode.Child decodeDirectorySlot(int slot, int directorySlot) {
@@ -216,7 +214,7 @@ public final class NodeRecord {
     return -1;
   }
 
-  private int getSlot(int index) {
+  int getSlot(int index) {
     return bytes[1 + index];
   }
 

@@ -65,13 +65,10 @@ final class RecordTrees {
 
   NodeRecord readRecord(RecordAddress address, boolean bypassesCache) throws IOException {
     if (!address.isGroup()) {
-      return new NodeRecord(log.readRecord(address), address.toLocator(), _ -> 0);
+      return new LocatedRecord(this, address, log.readRecord(address));
     }
     StoredGroup group = bypassesCache ? readGroupFromDisk(address) : readGroup(address);
-    return new NodeRecord(
-        group.nodeRecord.getBytes(),
-        address.toLocator(),
-        index -> group.getChildAddress(index).toLocator());
+    return new LocatedRecord(this, address, group.nodeRecord.getBytes());
   }
 
   /** Reads a group without adding it to the cache. */
@@ -113,9 +110,11 @@ final class RecordTrees {
       return RecordAddress.NONE;
     }
     if (staged.get(subtree.getPosition()) instanceof StoredRoot replacement) {
-      return replacement.hash().equals(subtree.getHash())
-          ? replacement.address()
-          : writeRecord(subtree, replacement, staged);
+      if (replacement.hash().equals(subtree.getHash())) {
+        return replacement.address();
+      }
+      log.flushRecords();
+      return writeRecord(subtree, replacement, staged);
     }
     return base != null
             && base.hash().equals(subtree.getHash())
@@ -127,16 +126,18 @@ final class RecordTrees {
   private RecordAddress writeRecord(
       Subtree subtree, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
       throws IOException {
-    Subtree.Content content = subtree.readContent();
-    NodeRecord nodeRecord = content.getRecord();
-    if (base != null && (nodeRecord.getChildCount() == 0 || !base.address().isGroup())) {
+    if (base != null && (subtree.isPage() || !base.address().isGroup())) {
       replaced.addSubtree(base.address());
     }
-    if (nodeRecord.getChildCount() == 0) {
-      return appendRecord(subtree, nodeRecord.getBytes(), /* isGroup= */ false);
+    if (subtree.isPage()) {
+      RecordAddress address = log.appendPage(subtree.readEntries());
+      subtree.setLocator(address.toLocator());
+      return address;
     }
+    Subtree.Content content = subtree.readContent();
+    NodeRecord nodeRecord = content.getRecord();
     StoredGroup baseGroup =
-        base != null && base.address().isGroup() ? peekGroup(base.address()) : null;
+        base != null && base.address().isGroup() ? readBaseGroup(content, base.address()) : null;
     if (base != null && baseGroup != null) {
       replaced.addRecord(base.address());
       for (int index = 0; index < baseGroup.nodeRecord.getChildCount(); index++) {
@@ -165,16 +166,22 @@ final class RecordTrees {
         group.setChildAddress(index, writeSubtree(child, baseChild, staged));
       }
     }
-    RecordAddress address = appendRecord(subtree, group.encodeGroup(), /* isGroup= */ true);
-    cache.addGroup(storeNumber, address, group);
+    byte[] bytes = group.encodeGroup();
+    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, /* isGroup= */ true);
+    content.setWrittenRecord(new LocatedRecord(this, address, bytes));
+    // A new subtree, as in an import, is no likelier to be read than any other.
+    if (baseGroup != null) {
+      cache.addGroup(storeNumber, address, group);
+    }
     return address;
   }
 
-  private RecordAddress appendRecord(Subtree subtree, byte[] bytes, boolean isGroup)
+  /** A group in memory usually still has the record that it replaces. */
+  private StoredGroup readBaseGroup(Subtree.Content content, RecordAddress address)
       throws IOException {
-    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, isGroup);
-    subtree.setLocator(address.toLocator());
-    return address;
+    return content.findOrigin() instanceof LocatedRecord origin && origin.hasAddress(this, address)
+        ? new StoredGroup(origin.getBytes())
+        : peekGroup(address);
   }
 
   /**
@@ -183,7 +190,9 @@ final class RecordTrees {
    * {@code removed} goes first, and none may lie below a later one.
    */
   void releaseTrees(List<StoredRoot> removed, List<StoredRoot> retained) throws IOException {
-    log.flushRecords();
+    if (!removed.isEmpty()) {
+      log.flushRecords();
+    }
     List<StoredRoot> remaining = new ArrayList<>(retained);
     remaining.addAll(removed);
     while (remaining.size() > retained.size()) {

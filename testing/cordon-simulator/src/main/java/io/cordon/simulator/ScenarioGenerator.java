@@ -19,10 +19,10 @@ import java.util.stream.IntStream;
  * fault kinds, because with all of them enabled every run would be dominated by the same stalls.
  */
 public final class ScenarioGenerator {
-  /**
-   * From this seed on, rounds are as short as a new cluster's, so a run takes ten times as long.
-   */
+  /** These seeds have rounds as short as a new cluster's, so a run takes ten times as long. */
   private static final long FIRST_SHORT_ROUND_SEED = 900_001;
+
+  private static final long LAST_SHORT_ROUND_SEED = 1_000_000;
 
   private static final int CLIENT_COUNT = 3;
 
@@ -122,7 +122,7 @@ public final class ScenarioGenerator {
     int roundIntervalMs = domainCount == 4 ? random.nextInt(30, 120) : random.nextInt(80, 150);
     return Limits.DEFAULT_PARAMETERS.toBuilder()
         .setRoundIntervalMs(
-            seed < FIRST_SHORT_ROUND_SEED
+            seed < FIRST_SHORT_ROUND_SEED || seed > LAST_SHORT_ROUND_SEED
                 ? roundIntervalMs
                 : Limits.getDefaultRoundIntervalMs(domainCount))
         .setIdleRoundIntervalMs(random.nextInt(roundIntervalMs, 201))
