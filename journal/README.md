@@ -20,6 +20,7 @@ Each entry records one decision or check, with its options and measurements as t
 ## Replication and placement
 
 - [Shards and their splits](shards.md)
+- [Figures of earlier releases](earlier-performance.md)
 - [Operator commands with shards](shard-commands.md)
 - [Learners](learners.md)
 - [Placement: a fixed ranking against random replacement](placement.md)

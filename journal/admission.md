@@ -55,6 +55,6 @@ After a pause of the log, two requests got deadlines 1.4 s early, probably from 
 
 - **Capacity.** The guess that the credit window lowered it was wrong: with states in memory, one-core managers served about 18,000 requests/s, as 0.3.0 does. With states on disk they serve 10,000 to 14,000.
   At the peak a request costs 447 µs against 327.
-- **The real p99** was 0.6 to 0.9 s in most seconds after the onset with states in memory. It is now [1.2 to 3.5 s](../docs/performance.md#overload) over 60 s with a killed domain, and the cause is not known.
+- **The real p99** was 0.6 to 0.9 s in most seconds after the onset with states in memory. It is now [1.2 to 3.5 s](earlier-performance.md#overload) over 60 s with a killed domain, and the cause is not known.
 - **Fairness.** If the other clients' load rises 2.7 times as a dominant client starts, some of their requests failed for 1 of 8 seeds.
 - Voters enforce no credits. `SigningQueue` keeps its own window, because no host sees that the client's processor is the limit.

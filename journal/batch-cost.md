@@ -47,7 +47,7 @@ Members now sample on every tick, and a due vote ends the idleness. The two were
 With 7 domains an object gets 3,000 requests/s, so a version was always due, and each wrote the pages of the stored results and nearly all groups again.
 With the longer interval and the other changes, the peak at da4ccf87 was 50,300, 56,200 and 67,900 requests/s, against 55,900, 58,400 and 72,900 for 0.3.0 in alternating runs.
 Its median had been 72% of that release's, so I took 96% for the gain. **The next three runs did not confirm it:** at 094eea34, on a machine whose host withheld far more time, it was
-[73%](../docs/performance.md#one-machine). The interval's gain is therefore not established, and it was never timed alone. A request cost more than in 0.3.0 in five of the six pairs, by 9 to 43%.
+[73%](earlier-performance.md#one-machine). The interval's gain is therefore not established, and it was never timed alone. A request cost more than in 0.3.0 in five of the six pairs, by 9 to 43%.
 
 In the first three, the collector took 1.4 to 2.2 cores against 0.8 to 1.6, and the rate fell to half for single seconds in both builds. A manager's resident memory rose from 3.2 to about 4 GiB, probably because unwritten pages now
 live long enough to be promoted. Full collections while the old generation grows from its initial 384 MiB are my untested guess for the remaining gap.

@@ -5,7 +5,7 @@ lower the peak: throttled ordering, a checkpoint every 512 KiB, one batch a roun
 of one core.
 
 **Measurement.** `bin/benchmark-cluster` alternated three times with the release `e8d1dc4`, at `78a1384` for 7 domains and
-`48b2703` for 40. [Performance](../docs/performance.md#one-machine) has the method.
+`48b2703` for 40. [Performance](earlier-performance.md#one-machine) has the method.
 
 | median (range) | release | redesign |
 |---|---|---|

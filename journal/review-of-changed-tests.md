@@ -66,6 +66,9 @@ The reviewer is a model that wrote none of these tests or arguments. It read the
 
 ## Late changes
 
+The simulator's `ShardHistories` took a checkpoint's `restored` flag from the cluster. It now matches an entry with a restore that the run's operators
+have sent (`RestoreActions`, `PlantedBugTest.detectsARestoreThatNoOperatorRequested`). The two limits of 67cf1125 [are addressed](bugs/load-clocks-drift.md) too.
+
 Another model, which wrote none of them, read these commits. It ran only the test in the first row.
 
 | commit | verdict | reason, and what remains |

@@ -66,7 +66,7 @@ A cluster of 10 domains with a group of 2 answered clients of 0.2.0 and 0.3.0 wi
 
 ## Cost
 
-[Performance](../../docs/performance.md#endorsements) has the comparison with 0.2.0. Requests and state pages now reach the endorsers' domains.
+[Performance](../earlier-performance.md#endorsements) has the comparison with 0.2.0. Requests and state pages now reach the endorsers' domains.
 These earlier single runs shared a 32-core machine with other work, and failed no request:
 
 | cluster and load | faults | endorsements | p50 / p99, ms | managers' CPU a request, ms |

@@ -61,7 +61,7 @@ So each host reports its installed build every 2 s while none is named (`JdkRepo
 | The build of the most domains | Not built. It can stop more than f domains, and so the cluster, without an operator's decision. |
 | **Q domains, with all their running hosts** | Built. If the reports are true, at most f domains stop. Hostile domains can help to name a build that only f + 1 correct ones have, but only if the correct ones differ. |
 
-`ContainmentVersionTest.theLogNamesTheJdkOfAQuorumOfDomains` covers five mixtures.
+`ContainmentVersionTest.theLogNamesTheJdkOfAQuorumOfDomains` covers five mixtures. Four real managers with one build had named it in a backup about 15 s after their upgrade from 0.2.0. No real cluster with two builds was upgraded.
 
 ## What remains
 

@@ -16,6 +16,7 @@ up to 184 ms, and checked again with 10 ms. None then had a violation of P1.
 clock is monotonic. A model found both in a review. Both ends now measure with the monotonic clock, so a step changes nothing.
 A machine also measures every 10 s during the load. Its bound is the largest sum of half a round trip and the distance from the
 interpolated line. If the two largest bounds exceed the allowance, the trial exits with 1 as undecided.
+`DistributedRunIT` checks that a run reports its bound. No test steps a clock or exceeds the allowance.
 
 **What remains.** Drift between two measurements is not observed; NTP slews by at most 5 ms in 10 s. A stale read is certain to be
 found only if it is older than the allowance plus the recorded error.

@@ -57,6 +57,10 @@ A reviewer, a model, rejected the argument that these had no fix. One jar then r
 The mode of a call is applied in three lines of `MeteredService` that replace three others, because its line numbers are in the traces of 0.5.0.
 `aReplayShowsTheInnerFramesOfReleases02And03` has the real releases' checksums.
 
+**Check.** Four managers of each real release executed the cases `clock`, `class` and `stream` under containment version 0, and then served after an upgrade in place, in one run each.
+A third cluster executed them under 0.2.0, was upgraded to 0.3.0 and executed them again. **Its upgrade failed:** all members disputed a checkpoint, and under 0.5.0 the replay differed at height 1.
+The likely cause, which was not examined, is that 0.3.0 had replayed the earlier heights with its own frames, so that its signed results contradict the checkpoint of 0.2.0.
+
 ## What remains
 
 - In 0.4.0, the initializers of a second instance had other frames than the first's, so hosts could differ. A replay shows those of the first.
@@ -65,4 +69,5 @@ The mode of a call is applied in three lines of `MeteredService` that replace th
 - Up to 0.3.0, a translated frame of a walk has no method type or bytecode index, and under containment version 0 a class that no longer exists is not reported.
 - In a replay, the spliterator of a walk has other characteristics.
 - A constructor's trace under 0.2.0. It had every frame of the call that first scanned the directory of jars, which can be a status query, a replay or a request. The jar is constructed once, before any signed header is known.
+- A result of 0.2.0 with a trace, which 0.3.0 has replayed since.
 - A copy of 0.3.0 that signed nothing for a height under containment version 0 replays it with the frames of 0.2.0.
