@@ -6,6 +6,7 @@ import io.cordon.setup.ClusterInitializer;
 import io.cordon.setup.ClusterSpec;
 import io.cordon.setup.Endpoint;
 import io.cordon.setup.GenesisBuilder;
+import io.cordon.setup.ServiceSpec;
 import io.cordon.testkit.files.InputException;
 import io.cordon.testkit.preload.Preload;
 import io.cordon.testkit.scenario.Scenario;
@@ -77,6 +78,12 @@ final class InitHostsCommand implements Callable<Integer> {
   List<String> pinnedDomains = new ArrayList<>();
 
   @Option(
+      names = "--service-jar",
+      paramLabel = "FILE",
+      description = "Run the prescription service from this jar. Default: the built-in service.")
+  @Nullable Path serviceJar;
+
+  @Option(
       names = "--parameter",
       paramLabel = "NAME=VALUE",
       description = "Override a genesis parameter, such as round_interval_ms=25.")
@@ -110,6 +117,9 @@ final class InitHostsCommand implements Callable<Integer> {
           .setParameters(Scenario.overrideParameters(ClusterSpec.DEFAULT_PARAMETERS, parameters));
       if (shardCount != null) {
         spec.setShardCount(shardCount);
+      }
+      if (serviceJar != null) {
+        spec.setService(ServiceSpec.readJar(serviceJar));
       }
       labelSites(spec, endpoints.size() / hostsPerDomain);
       spec.setInitialShardRoots(

@@ -73,6 +73,15 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
     return service;
   }
 
+  /** Describes the service of the jar {@code file}, without settings. */
+  public static ServiceSpec readJar(Path file) throws InvalidFileException {
+    ServiceJar jar = ServiceJar.readJar(file);
+    ServiceVersion.Builder version =
+        ServiceVersion.newBuilder().setName(jar.getService().getName());
+    return new ServiceSpec(version.setJarDigest(jar.getDigest()).build(), jar)
+        .withCurrentRevision();
+  }
+
   /**
    * Selects the newest rules of the jar, or of this build for a service on the class path. A jar
    * without a JDK gets this command's.

@@ -10,6 +10,7 @@ import io.cordon.setup.ClusterDirectory;
 import io.cordon.setup.ClusterInitializer;
 import io.cordon.setup.ClusterSpec;
 import io.cordon.setup.Endpoint;
+import io.cordon.setup.ServiceSpec;
 import io.cordon.testkit.check.CheckResult;
 import io.cordon.testkit.check.HistoryChecker;
 import io.cordon.testkit.check.HistoryEntry;
@@ -241,6 +242,9 @@ public final class Scenario {
               clientCount);
       if (options.shardCount != null) {
         spec.setShardCount(options.shardCount);
+      }
+      if (options.serviceJar != null) {
+        spec.setService(ServiceSpec.readJar(options.serviceJar));
       }
       spec.setClientRateLimit(CLIENT_RATE_LIMIT);
       spec.addMaintenanceClients();

@@ -61,6 +61,12 @@ public final class ScenarioOptions {
   public List<String> pinnedDomains = new ArrayList<>();
 
   @Option(
+      names = "--service-jar",
+      paramLabel = "FILE",
+      description = "Run the prescription service from this jar. Default: the built-in service.")
+  public @Nullable Path serviceJar;
+
+  @Option(
       names = "--parameter",
       paramLabel = "NAME=VALUE",
       description = "Override a genesis parameter, such as round_interval_ms=25.")
