@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes ordered batches as a pure function of their inputs. It is thread-safe. */
@@ -73,7 +74,11 @@ public final class BatchExecutor {
     // The log limits the sizes that votes name, so a larger batch must not add to the work or to a
     // proof.
     boolean oversized = entry.getBatchKib() != 0 && Batches.getSizeKib(batch) > entry.getBatchKib();
-    for (SignedRequest request : oversized ? List.<SignedRequest>of() : batch.getRequestsList()) {
+    List<SignedRequest> requests = oversized ? List.of() : batch.getRequestsList();
+    if (service instanceof SpeculativeService speculative) {
+      run.service = speculative.speculateBatch(run.createPreview(requests));
+    }
+    for (SignedRequest request : requests) {
       ByteString digest = MessageDigests.hashRequest(request.getRequest());
       results.add(
           run.executeRequest(request, digest, results.size()).setRequestDigest(digest).build());
@@ -147,11 +152,11 @@ public final class BatchExecutor {
     private final ShardBatch shard;
     private final OrderEntry entry;
     private final ClientDirectory clients;
-    private final Service service;
     private final List<String> failures = new ArrayList<>();
     private final List<Request> repeats = new ArrayList<>();
     private final List<ExecutedBatch.RetainedResult> retainedResults = new ArrayList<>();
     private final Map<Integer, Integer> stepBlocksByClient = new HashMap<>();
+    private Service service;
     private int stepBlockCount;
     private long usedUnits;
     private int newRequestBytes;
@@ -163,19 +168,43 @@ public final class BatchExecutor {
       this.service = service;
     }
 
+    SpeculativeService.Preview createPreview(List<SignedRequest> requests) {
+      List<SpeculativeService.Call> calls = new ArrayList<>(requests.size());
+      for (SignedRequest signed : requests) {
+        Request request = signed.getRequest();
+        if (findCaller(signed, () -> MessageDigests.hashRequest(request)) instanceof Client caller
+            && shard.hasObject(request.getObject())
+            && !request.getReadsChangeHead()
+            && request.getDeadlineMs() >= entry.getLogTimeMs()) {
+          calls.add(BatchPreviews.createCall(request, caller));
+        }
+      }
+      return BatchPreviews.createPreview(
+          shard,
+          entry.getLogTimeMs(),
+          cluster.getObjectCount(),
+          clients.getConfig().getService(),
+          calls);
+    }
+
+    /** Returns null if the request is not authentic. */
+    private @Nullable Client findCaller(SignedRequest signed, Supplier<ByteString> digest) {
+      try {
+        return entry.getAuthenticated()
+            ? authenticator.checkRequest(signed.getRequest(), entry.getShard(), clients)
+            : authenticator.verifyRequest(signed, digest.get(), entry.getShard(), clients);
+      } catch (InvalidMessageException e) {
+        return null;
+      }
+    }
+
     Result.Builder executeRequest(SignedRequest signedRequest, ByteString digest, int index) {
       long reservedUnits = REQUEST_RESERVE_UNITS + shard.getReservedUnits();
       if (usedUnits + shard.getUsedUnits() + reservedUnits > ExecutionLimits.MAX_BATCH_UNITS
           || lacksSteps(signedRequest.getRequest())) {
         return createRejection(ResultStatus.RESULT_STATUS_BATCH_FULL, index);
       }
-      Client caller;
-      try {
-        caller =
-            entry.getAuthenticated()
-                ? authenticator.checkRequest(signedRequest.getRequest(), entry.getShard(), clients)
-                : authenticator.verifyRequest(signedRequest, digest, entry.getShard(), clients);
-      } catch (InvalidMessageException e) {
+      if (!(findCaller(signedRequest, () -> digest) instanceof Client caller)) {
         return createRejection(ResultStatus.RESULT_STATUS_NOT_AUTHENTIC, index);
       }
       Request request = signedRequest.getRequest();

@@ -11,6 +11,7 @@ import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -146,6 +147,10 @@ final class ServiceCall implements BudgetedContext {
     stepBlockCount = 0;
     failure = null;
     return true;
+  }
+
+  static List<String> listRoleNames(Client client) {
+    return client.getRolesList().stream().map(ROLE_NAMES::get).toList();
   }
 
   NavigableMap<KeyHash, Entry> getWrites() {

@@ -37,7 +37,11 @@ abstract class JarBatchFixture {
   }
 
   void installJar(String declarations) throws IOException {
-    Path jar = CounterJars.buildJar(directory.resolve("a.jar"), "computeStep(name)", declarations);
+    installJarFile(
+        CounterJars.buildJar(directory.resolve("a.jar"), "computeStep(name)", declarations));
+  }
+
+  void installJarFile(Path jar) throws IOException {
     version =
         ServiceVersion.newBuilder()
             .setName("counter")

@@ -125,6 +125,10 @@ public final class CallMeter {
     CURRENT.get().remainingSteps = MAX_STEPS * REPLAY_FACTOR;
   }
 
+  static void lowerStepLimit(long stepCount) {
+    CURRENT.get().remainingSteps = stepCount;
+  }
+
   static long addMargin(long limit) {
     return limit + limit / MARGIN_DIVISOR;
   }

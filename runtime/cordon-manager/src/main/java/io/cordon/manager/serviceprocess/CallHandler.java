@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** In the service process, answers the calls that one connection makes to one service. */
 final class CallHandler {
@@ -25,6 +26,9 @@ final class CallHandler {
 
   private final Connection connection;
   private final MeteredService service;
+
+  /** The parent can continue it with its next message. */
+  private @Nullable Speculation speculation;
 
   private CallHandler(Connection connection, MeteredService service) {
     this.connection = connection;
@@ -94,12 +98,19 @@ final class CallHandler {
     }
     connection.writeType(MessageType.RETURN);
     result.writeFields();
-    return true;
+    return speculation == null || !speculation.hasLongCalls();
   }
 
   private Supplier<Encoder> readCall(MessageType type) throws IOException {
+    Speculation previous = speculation;
+    speculation = null;
     return switch (type) {
       case EXECUTE -> readExecution();
+      case SPECULATE -> prepareRound(new Speculation(connection, service));
+      case CONTINUE_SPECULATION -> {
+        requireNonNull(previous).readValues(connection);
+        yield prepareRound(previous);
+      }
       case GET_NAME ->
           () -> {
             String name = requireNonNull(service.getName());
@@ -131,17 +142,30 @@ final class CallHandler {
     };
   }
 
+  private Supplier<Encoder> prepareRound(Speculation current) {
+    return () -> {
+      current.runRound();
+      speculation = current;
+      return () -> current.writeRound(connection);
+    };
+  }
+
   private Supplier<Encoder> readExecution() throws IOException {
     byte[] payload = connection.readBytes();
     ReplayMode mode = ReplayMode.values()[connection.input.readByte()];
-    RemoteContext context = new RemoteContext(connection, service.getContainmentVersion());
+    InteractiveContext context =
+        new InteractiveContext(connection, service.getContainmentVersion());
     return () -> {
       try {
         ServiceThread.setTimeMs(context.getLogTimeMs());
         ServiceThread.setStringHashOptimized(mode.optimizesCallHash());
         byte[] result =
             service.executeRequest(
-                context, payload, mode, context::recordSteps, context::prepareRetry);
+                new RemoteContext(context),
+                payload,
+                mode,
+                context::recordSteps,
+                context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);

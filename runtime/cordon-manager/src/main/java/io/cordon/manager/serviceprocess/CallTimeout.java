@@ -33,6 +33,10 @@ public final class CallTimeout {
     return hasKilledProcess;
   }
 
+  static boolean isInUse() {
+    return CURRENT.isBound();
+  }
+
   /** The caller completes the result when its call ends. A timeout completes it exceptionally. */
   static CompletableFuture<Void> startTimer(ProcessKind kind) {
     CompletableFuture<Void> timer = new CompletableFuture<>();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements AutoCloseable {
   private static final MessageType[] MESSAGE_TYPES = MessageType.values();
   private static final int NULL_LENGTH = -1;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   final DataInputStream input;
   final DataOutputStream output;
@@ -25,8 +26,12 @@ final class Connection implements AutoCloseable {
 
   Connection(SocketChannel channel) {
     this.channel = channel;
-    input = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
-    output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
+    input =
+        new DataInputStream(
+            new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+    output =
+        new DataOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
   }
 
   void writeType(MessageType type) throws IOException {
@@ -41,6 +46,10 @@ final class Connection implements AutoCloseable {
   /** Sends the buffered output, and waits for the next message. */
   MessageType awaitMessage() throws IOException {
     output.flush();
+    return readType();
+  }
+
+  MessageType readType() throws IOException {
     return MESSAGE_TYPES[input.readByte()];
   }
 

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** In the parent, applies the operations of a {@link RemoteContext} to the request's context. */
+/**
+ * In the parent, applies the operations of a {@link InteractiveContext} to the request's context.
+ */
 record ContextDispatcher(
     Connection connection, ServiceContext context, Predicate<RuntimeException> prepareRetry) {
   private static final Encoder NO_FIELDS = () -> {};

@@ -4,6 +4,8 @@ package io.cordon.manager.serviceprocess;
 enum MessageType {
   // The parent calls the service.
   EXECUTE,
+  SPECULATE,
+  CONTINUE_SPECULATION,
   GET_NAME,
   GET_REVISION,
   GET_RETENTION,

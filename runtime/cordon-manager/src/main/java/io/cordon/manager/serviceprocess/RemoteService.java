@@ -1,21 +1,28 @@
 package io.cordon.manager.serviceprocess;
 
+import io.cordon.api.Service;
 import io.cordon.api.ServiceContext;
 import io.cordon.execution.CachingService;
+import io.cordon.execution.SpeculativeService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The service of a jar, which runs in the {@link ServiceProcess}. It is thread-safe. */
-public final class RemoteService implements CachingService {
+public final class RemoteService implements CachingService, SpeculativeService {
   /**
    * If this system property is true, the service process compiles no code, which reveals results
    * that depend on the compiler. That is too slow for a manager, so only {@code service check} sets
    * it. See journal/service-process.md.
    */
   public static final String INTERPRETER_PROPERTY = "cordon.service.interpreted";
+
+  private static final Duration MIN_SPECULATION_PAUSE = Duration.ofSeconds(1);
+  private static final int MAX_PAUSE_DOUBLINGS = 10;
 
   private record Retention(Map<String, String> settings, OptionalLong retentionMs) {}
 
@@ -26,6 +33,9 @@ public final class RemoteService implements CachingService {
 
   /** Every batch needs the retention, which depends on the settings alone. */
   private volatile @Nullable Retention lastRetention;
+
+  private final AtomicInteger speculationFailureCount = new AtomicInteger();
+  private volatile long speculationResumeNs = System.nanoTime();
 
   private RemoteService(ServiceCode code, ConnectionPool pool, String name, ReplayMode mode) {
     this.code = code;
@@ -85,6 +95,29 @@ public final class RemoteService implements CachingService {
                     .executeRequest(payload, mode),
             Connection::readBytes,
             () -> prepareRetry.test(new DiscardedAttemptException()));
+  }
+
+  /**
+   * A failure of the process pauses speculation, for twice as long each time, because a speculative
+   * call can be the cause. Only the shared process of the current rules speculates.
+   */
+  @Override
+  public Service speculateBatch(Preview preview) {
+    if (preview.calls().isEmpty()
+        || ProcessKind.selectKind(code) != ProcessKind.CURRENT
+        || DisposableProcess.isInUse(ProcessKind.CURRENT)
+        || CallTimeout.isInUse()
+        || System.nanoTime() - speculationResumeNs < 0) {
+      return this;
+    }
+    SpeculatedBatch batch = new SpeculatedBatch(this, preview);
+    try {
+      return pool.callService(batch::collectTraces, _ -> batch, () -> false);
+    } catch (VirtualMachineError | LinkageError _) {
+      int doublings = Math.min(speculationFailureCount.getAndIncrement(), MAX_PAUSE_DOUBLINGS);
+      speculationResumeNs = System.nanoTime() + (MIN_SPECULATION_PAUSE.toNanos() << doublings);
+      return this;
+    }
   }
 
   @Override

@@ -47,6 +47,7 @@ final class ServiceProcessMain {
         // The JDK caches the finder. Without java.home, its creation throws an InternalError.
         var _ = ModuleFinder.ofSystem();
         HostProperties.replaceProperties();
+        SpeculationWatchdog.startChecks();
       }
       Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
       var _ = System.in.read();

@@ -7,7 +7,11 @@
  *       ProcessKind}.
  *   <li>In a JVM that precedes the child: {@code JdkPatch}, {@code HostPatch}, {@code
  *       BackportPatch}, {@code JdkEditor}.
- *   <li>In the child: {@code ServiceProcessMain}, {@code CallHandler}, {@code RemoteContext}.
+ *   <li>In the child: {@code ServiceProcessMain}, {@code CallHandler}, {@code RemoteContext},
+ *       {@code InteractiveContext}.
+ *   <li>For whole batches: {@code SpeculatedBatch} in the parent, {@code CallTrace}, and in the
+ *       child {@code Speculation}, {@code SpeculativeContext}, {@code SpeculativeState}, {@code
+ *       SpeculationWatchdog}.
  *   <li>Between them: {@code Connection}, {@code MessageType}, {@code ServiceCode}, {@code
  *       FailureCodec}.
  * </ul>
