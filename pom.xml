@@ -64,6 +64,11 @@
   <dependencyManagement>
     <dependencies>
       <dependency>
+        <groupId>org.yaml</groupId>
+        <artifactId>snakeyaml</artifactId>
+        <version>2.5</version>
+      </dependency>
+      <dependency>
         <groupId>io.cordon</groupId>
         <artifactId>cordon-api</artifactId>
         <version>${project.version}</version>

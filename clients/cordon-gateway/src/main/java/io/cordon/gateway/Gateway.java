@@ -23,8 +23,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -83,6 +81,7 @@ public final class Gateway implements AutoCloseable {
 
   private final GatewayBackend backend;
   private final CodecSource codecs;
+  private final ApiDescription description = new ApiDescription();
   private final Settings settings;
   private final Access access;
   private final RevokedReceipts revokedReceipts;
@@ -295,13 +294,7 @@ public final class Gateway implements AutoCloseable {
               200,
               RequestMonitor.METRICS_TYPE,
               monitor.formatMetrics().getBytes(StandardCharsets.UTF_8));
-      case "/openapi.yaml" -> {
-        try (InputStream description = Gateway.class.getResourceAsStream("openapi.yaml")) {
-          yield createResponse(200, "application/yaml", description.readAllBytes());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
+      case "/openapi.yaml" -> describeApi();
       case "/readyz" ->
           backend
               .findNotReadyReason(
@@ -317,6 +310,19 @@ public final class Gateway implements AutoCloseable {
               .orElseGet(Gateway::createHealthResponse);
       default -> createHealthResponse();
     };
+  }
+
+  private FullHttpResponse describeApi() {
+    List<VersionedCodec> versions = codecs.getCodecs();
+    if (versions.isEmpty()) {
+      return createProblem(Problem.UNAVAILABLE, codecs.describeMissingCodec());
+    }
+    try {
+      return createResponse(
+          200, "application/yaml", description.getDocument(versions.getFirst().codec()));
+    } catch (IllegalArgumentException e) {
+      return createProblem(Problem.INTERNAL_ERROR, String.valueOf(e.getMessage()));
+    }
   }
 
   private static FullHttpResponse createHealthResponse() {

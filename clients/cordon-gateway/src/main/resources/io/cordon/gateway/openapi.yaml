@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Sends requests to a Cordon cluster with the caller's client key and returns results whose receipts it has
-    verified. The request and result schemas are those of the prescription service.
+    verified. The schemas from Request on are those of the cluster's active service.
 paths:
   /v1/requests:
     post:
@@ -27,7 +27,7 @@ paths:
         - name: Prefer
           in: header
           description: Omits receipt.record.
-          schema: {const: return=minimal}
+          schema: {type: string, enum: [return=minimal]}
       requestBody:
         required: true
         content:
@@ -68,20 +68,7 @@ paths:
           description: The caller's receipts whose result may be wrong, oldest first.
           content:
             application/json:
-              schema:
-                type: object
-                properties:
-                  total_count: {type: integer}
-                  revoked_receipts:
-                    type: array
-                    maxItems: 1000
-                    items:
-                      type: object
-                      properties:
-                        client: {type: integer}
-                        request_id: {type: string}
-                        object: {type: integer}
-                        height: {type: integer, format: int64}
+              schema: {$ref: "#/components/schemas/RevokedReceipts"}
         "400": {$ref: "#/components/responses/Problem"}
         "401": {$ref: "#/components/responses/Problem"}
   /metrics:
@@ -105,6 +92,7 @@ paths:
       operationId: getDescription
       responses:
         "200": {description: This document.}
+        "503": {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The content of the caller's token file.}
@@ -114,105 +102,54 @@ components:
       description: RFC 9457 problem details.
       content:
         application/problem+json:
-          schema:
-            type: object
-            required: [type, title, status, detail, may_have_executed]
-            properties:
-              type: {type: string, format: uri}
-              title: {type: string}
-              status: {type: integer}
-              detail: {type: string}
-              may_have_executed:
-                type: boolean
-                description: False only if this attempt certainly did not execute.
+          schema: {$ref: "#/components/schemas/Problem"}
   schemas:
-    Id:
-      type: string
-      description: 1 to 64 bytes of UTF-8.
-      minLength: 1
-      maxLength: 64
-    Request:
+    Problem:
       type: object
-      required: [op, prescription_id]
-      description: >-
-        A field that the operation does not have is answered with INVALID_ARGUMENT, unless it is null.
-        The schema checks only that an operation has its own fields, with their types, so omit the others.
-        It lists op in lower case, and the gateway accepts any letter case.
-      additionalProperties: {type: "null"}
+      required: [type, title, status, detail, may_have_executed]
       properties:
-        op: {enum: [register, authorize, reverse, rebill, cancel, reinstate, get, history]}
-        prescription_id: {$ref: "#/components/schemas/Id"}
-        patient_id: {$ref: "#/components/schemas/Id"}
-        drug_code: {$ref: "#/components/schemas/Id"}
-        pharmacy: {type: integer, description: "For reverse: the client id of the claim, if it is not the caller."}
-        quantity_per_fill: {type: integer}
-        fills: {type: integer}
-        min_refill_interval_ms: {type: integer, format: int64}
-        valid_for_ms: {type: integer, format: int64}
-        claim_id: {$ref: "#/components/schemas/Id"}
-        new_claim_id: {$ref: "#/components/schemas/Id"}
-        quantity: {type: integer}
-        page: {type: integer, minimum: 0, default: 0}
-      oneOf:
-        - properties: {op: {const: register}}
-          required: [patient_id, drug_code, quantity_per_fill, fills, min_refill_interval_ms, valid_for_ms]
-        - properties: {op: {const: authorize}}
-          required: [claim_id, quantity]
-        - properties: {op: {const: reverse}}
-          required: [claim_id]
-        - properties: {op: {const: rebill}}
-          required: [claim_id, new_claim_id, quantity]
-        - properties: {op: {enum: [cancel, reinstate, get, history]}}
-    Result:
+        type: {type: string, format: uri}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        may_have_executed:
+          type: boolean
+          description: False only if this attempt certainly did not execute.
+    RevokedReceipts:
       type: object
-      required: [status]
-      description: For get, FOUND also carries the fields of the registration.
       properties:
-        status:
-          enum: [REGISTERED, ALREADY_EXISTS, APPROVED, NOT_FOUND, CLAIM_REVERSED, CANCELLED, EXPIRED,
-                 QUANTITY_EXCEEDED, NO_FILLS_LEFT, REFILL_TOO_SOON, REVERSED, FORBIDDEN, FOUND,
-                 INVALID_ARGUMENT, CLAIM_LIMIT_REACHED, CLAIM_CONFLICT, REINSTATED]
-        field: {type: string, description: The invalid field of INVALID_ARGUMENT.}
-        fill_number: {type: integer}
-        fills_remaining: {type: integer}
-        already_cancelled: {type: boolean}
-        fill_released: {type: boolean}
-        next_fill_at_ms: {type: integer, format: int64}
-        expires_at_ms: {type: integer, format: int64}
-        cancelled: {type: boolean}
-        page_count: {type: integer}
-        unlisted_claim_count: {type: integer}
-        claims:
+        total_count: {type: integer}
+        revoked_receipts:
           type: array
-          items:
-            type: object
-            required: [pharmacy, claim_id, reversed]
-            properties:
-              pharmacy: {type: integer, description: The client id.}
-              claim_id: {$ref: "#/components/schemas/Id"}
-              quantity: {type: integer}
-              approved_at_ms: {type: integer, format: int64}
-              reversed: {type: boolean}
-              reversed_at_ms: {type: integer, format: int64}
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/RevokedReceipt"}
+    RevokedReceipt:
+      type: object
+      properties:
+        client: {type: integer}
+        request_id: {type: string}
+        object: {type: integer}
+        height: {type: integer, format: int64}
+    Receipt:
+      type: object
+      required: [object, view, height, index, log_time_ms, signers]
+      properties:
+        object: {type: integer}
+        view: {type: integer, format: int64}
+        height: {type: integer, format: int64}
+        index: {type: integer}
+        log_time_ms: {type: integer, format: int64}
+        signers: {type: array, items: {type: string}}
+        epoch: {type: integer, description: The epoch that epochs.json must reach.}
+        request_id: {type: string, contentEncoding: base16}
+        record:
+          type: string
+          contentEncoding: base64
+          description: Everything that `cordon verify` needs besides the genesis file and epochs.json.
     Response:
       type: object
       required: [request, result, receipt]
       properties:
         request: {type: object, description: The request as it was received.}
         result: {$ref: "#/components/schemas/Result"}
-        receipt:
-          type: object
-          required: [object, view, height, index, log_time_ms, signers]
-          properties:
-            object: {type: integer}
-            view: {type: integer, format: int64}
-            height: {type: integer, format: int64}
-            index: {type: integer}
-            log_time_ms: {type: integer, format: int64}
-            signers: {type: array, items: {type: string}}
-            epoch: {type: integer, description: The epoch that epochs.json must reach.}
-            request_id: {type: string, contentEncoding: base16}
-            record:
-              type: string
-              contentEncoding: base64
-              description: Everything that `cordon verify` needs besides the genesis file and epochs.json.
+        receipt: {$ref: "#/components/schemas/Receipt"}

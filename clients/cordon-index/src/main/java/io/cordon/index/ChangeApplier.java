@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the blocks of one transaction, with one batch for each kind of statement. */
 final class ChangeApplier {
-  /**
-   * It matches only a claim that holds a fill, and leaves that unchanged unless it is a reversal.
-   */
+  /** It matches only an approved claim, and leaves that unchanged unless it is a reversal. */
   private static final String UPDATE_CLAIM =
       """
       UPDATE claims SET reversed = ?, reversed_at_ms = ?, fill_number = CASE WHEN NOT ? THEN fill_number END
-      WHERE prescription_id = ? AND pharmacy = ? AND claim_id = ? AND NOT reversed
+      WHERE prescription_id = ? AND pharmacy = ? AND claim_id = ? AND NOT reversed AND partial_claim_id IS
       """;
 
   private static final List<String> UPDATE_CLAIM_PARAMETERS =
@@ -34,6 +32,8 @@ final class ChangeApplier {
   private final RowBatch claims = RowBatch.createForClaims("ON CONFLICT DO NOTHING");
   private final List<@Nullable Object[]> registeredIds = new ArrayList<>();
   private final List<@Nullable Object[]> cancellations = new ArrayList<>();
+
+  private final List<@Nullable Object[]> transfers = new ArrayList<>();
 
   /** Those of reversals and rebills. */
   private final List<Map<String, Object>> possiblyStoredClaims = new ArrayList<>();
@@ -84,6 +84,9 @@ final class ChangeApplier {
           possiblyStoredClaims.add(claim);
         }
       }
+      if (update.isTransferred()) {
+        transfers.add(new @Nullable Object[] {update.getAssignedPharmacy(), id});
+      }
       if (update.getCancelled() instanceof Boolean cancelled) {
         cancellations.add(new Object[] {cancelled, id});
       }
@@ -93,7 +96,7 @@ final class ChangeApplier {
 
   private void addClaim(Map<String, Object> claim) {
     claims.addRow(claim);
-    addFills(claim, isReversed(claim) ? 0 : -1);
+    addFills(claim, PrescriptionUpdate.holdsFill(claim) ? -1 : 0);
   }
 
   private void addFills(Map<String, Object> claim, int fillCount) {
@@ -105,18 +108,27 @@ final class ChangeApplier {
   }
 
   private void updateStoredClaims() throws SQLException {
+    List<Map<String, Object>> withoutFill =
+        updateClaims(possiblyStoredClaims, /* holdsFill= */ true);
+    updateClaims(withoutFill, /* holdsFill= */ false).forEach(this::addClaim);
+  }
+
+  /** Returns the {@code candidates} that match no stored claim of the given kind. */
+  private List<Map<String, Object>> updateClaims(
+      List<Map<String, Object>> candidates, boolean holdsFill) throws SQLException {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    possiblyStoredClaims.forEach(
-        claim -> rows.add(RowBatch.selectValues(claim, UPDATE_CLAIM_PARAMETERS)));
-    int[] rowCounts = database.executeBatch(UPDATE_CLAIM, rows);
+    candidates.forEach(claim -> rows.add(RowBatch.selectValues(claim, UPDATE_CLAIM_PARAMETERS)));
+    int[] rowCounts = database.executeBatch(UPDATE_CLAIM + (holdsFill ? "NULL" : "NOT NULL"), rows);
+    List<Map<String, Object>> unmatched = new ArrayList<>();
     for (int index = 0; index < rowCounts.length; index++) {
-      Map<String, Object> claim = possiblyStoredClaims.get(index);
+      Map<String, Object> claim = candidates.get(index);
       if (rowCounts[index] == 0) {
-        addClaim(claim);
-      } else if (isReversed(claim)) {
+        unmatched.add(claim);
+      } else if (holdsFill && isReversed(claim)) {
         addFills(claim, 1);
       }
     }
+    return unmatched;
   }
 
   private int updateRows(String sql, List<@Nullable Object[]> rows) throws SQLException {
@@ -137,8 +149,11 @@ final class ChangeApplier {
                 "UPDATE prescriptions SET fills_remaining = fills_remaining + ? WHERE prescription_id = ?",
                 fillDeltas)
             + updateRows(
-                "UPDATE prescriptions SET cancelled = ? WHERE prescription_id = ?", cancellations);
-    if (rowCount != fillDeltas.size() + cancellations.size()) {
+                "UPDATE prescriptions SET cancelled = ? WHERE prescription_id = ?", cancellations)
+            + updateRows(
+                "UPDATE prescriptions SET assigned_pharmacy = ? WHERE prescription_id = ?",
+                transfers);
+    if (rowCount != fillDeltas.size() + cancellations.size() + transfers.size()) {
       throw new IOException(
           database.getName()
               + " lacks a prescription that the cluster has changed; index a new backup into an empty database");

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -29,7 +31,8 @@ public final class Database implements Closeable {
   /** PostgreSQL's text cannot hold U+0000, which is stored there as this noncharacter and '0'. */
   private static final String ESCAPE = "\uFFFF";
 
-  private static final Set<String> BOOLEAN_COLUMNS = Set.of("cancelled", "reversed");
+  private static final Set<String> BOOLEAN_COLUMNS =
+      Set.of("allows_override", "cancelled", "reversed");
 
   private final Connection connection;
   private final String name;
@@ -137,7 +140,10 @@ public final class Database implements Closeable {
     return rows.isEmpty() ? new int[0] : prepareStatement(sql).executeBatch();
   }
 
-  /** Returns each row's columns that are not null, as strings, longs, booleans and byte arrays. */
+  /**
+   * Returns each row's columns that are not null, as strings, longs, decimals, booleans and byte
+   * arrays.
+   */
   List<Map<String, Object>> queryRows(String sql, @Nullable Object... values) throws SQLException {
     List<Map<String, Object>> rows = new ArrayList<>();
     try (ResultSet results = bindValues(sql, values).executeQuery()) {
@@ -193,9 +199,10 @@ public final class Database implements Closeable {
   private PreparedStatement bindValues(String sql, @Nullable Object[] values) throws SQLException {
     PreparedStatement statement = prepareStatement(sql);
     for (int index = 0; index < values.length; index++) {
-      // Only integers are nullable. After a change of type, PostgreSQL parses a statement again.
+      // After a change of type, PostgreSQL parses a statement again. This null fits every type.
       switch (values[index]) {
-        case null -> statement.setNull(index + 1, Types.BIGINT);
+        case null -> statement.setNull(index + 1, Types.OTHER);
+        case BigDecimal decimal -> statement.setBigDecimal(index + 1, decimal);
         case Number number -> statement.setLong(index + 1, number.longValue());
         case String text when isPostgres ->
             statement.setString(
@@ -211,6 +218,9 @@ public final class Database implements Closeable {
       case String text when isPostgres ->
           text.replace(ESCAPE + "0", "\0").replace(ESCAPE + "1", ESCAPE);
       case Number number when BOOLEAN_COLUMNS.contains(label) -> number.longValue() != 0;
+      case BigDecimal decimal when decimal.scale() > 0 -> decimal;
+      case Double number ->
+          BigDecimal.valueOf(number).setScale(3, RoundingMode.HALF_EVEN).stripTrailingZeros();
       case Number number -> number.longValue();
       default -> value;
     };

@@ -20,7 +20,7 @@ import java.util.Map;
  *
  * @param cursor has an empty digest for each object that is not loaded yet
  */
-record IndexState(long transactionCount, FeedCursor cursor) {
+record IndexState(int schemaVersion, long transactionCount, FeedCursor cursor) {
   static final ObjectCursor NOT_LOADED = new ObjectCursor(0, ByteString.EMPTY, 0);
 
   static IndexState readState(Database database) throws SQLException, IOException {
@@ -33,13 +33,15 @@ record IndexState(long transactionCount, FeedCursor cursor) {
           database.getName() + " has no index; 'cordon index' writes one");
     }
     Map<String, Object> row = rows.getFirst();
-    if (Database.getLong(row, "schema_version") != Schema.VERSION) {
+    long schemaVersion = Database.getLong(row, "schema_version");
+    if (schemaVersion < Schema.OLDEST_VERSION || schemaVersion > Schema.VERSION) {
       throw new IllegalArgumentException(
           "%s has schema_version %s, expected %d"
               .formatted(database.getName(), row.get("schema_version"), Schema.VERSION));
     }
     try {
       return new IndexState(
+          (int) schemaVersion,
           Database.getLong(row, "transaction_count"),
           FeedCursor.fromRecord(
               Messages.parseMessage(
@@ -79,6 +81,6 @@ record IndexState(long transactionCount, FeedCursor cursor) {
         "UPDATE index_state SET complete_until_ms = ?, feed_cursor = ?",
         next.getWatermarkMs(),
         next.toRecord().toByteArray());
-    return new IndexState(transactionCount + 1, next);
+    return new IndexState(schemaVersion, transactionCount + 1, next);
   }
 }

@@ -79,6 +79,16 @@ public final class IndexWriter {
                   Digests.formatHex(state.cursor().clusterId()),
                   Digests.formatHex(cluster.getClusterId())));
     }
+    if (state.schemaVersion() < Schema.VERSION) {
+      progress.accept("Converting the tables to schema version " + Schema.VERSION);
+      commitTransaction(
+          () ->
+              database.runWithoutTimeout(
+                  () -> {
+                    Schema.upgradeTables(database);
+                    return getCursor();
+                  }));
+    }
   }
 
   public FeedCursor getCursor() {

@@ -4,6 +4,7 @@ import io.cordon.protocol.proto.ChangeBlock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,15 @@ final class PrescriptionUpdate {
   private record ClaimKey(long pharmacy, String claimId) {}
 
   private static final String IS_NEW = "is_new";
+  private static final List<String> COPIED_FIELDS =
+      List.of("quantity", "days_supply", "override_reason", "partial_claim_id");
 
   private final String id;
   private final Map<ClaimKey, Map<String, Object>> claimsByKey = new LinkedHashMap<>();
   private @Nullable Map<String, Object> registration;
   private @Nullable Boolean cancelled;
+  private boolean isTransferred;
+  private @Nullable Object assignedPharmacy;
 
   PrescriptionUpdate(String id) {
     this.id = id;
@@ -43,6 +48,10 @@ final class PrescriptionUpdate {
       }
       case "cancel" -> cancelled = true;
       case "reinstate" -> cancelled = false;
+      case "transfer", "unassign" -> {
+        isTransferred = true;
+        assignedPharmacy = request.get("to_pharmacy");
+      }
       default -> throw new IllegalStateException("op " + request.get("op") + " has written state");
     }
   }
@@ -50,12 +59,25 @@ final class PrescriptionUpdate {
   /** Returns the row that replaces any stored one, and its claims. */
   @Nullable Map<String, Object> buildRegistration() {
     if (registration != null) {
-      long fillCount =
-          listClaims().stream().filter(claim -> claim.containsKey("fill_number")).count();
+      long fillCount = listClaims().stream().filter(PrescriptionUpdate::holdsFill).count();
       registration.put("fills_remaining", Database.getLong(registration, "fills") - fillCount);
       registration.put("cancelled", Boolean.TRUE.equals(cancelled));
+      registration.compute("assigned_pharmacy", (_, _) -> assignedPharmacy);
     }
     return registration;
+  }
+
+  boolean isTransferred() {
+    return isTransferred;
+  }
+
+  @Nullable Object getAssignedPharmacy() {
+    return assignedPharmacy;
+  }
+
+  /** A completion shares the fill of its partial claim. */
+  static boolean holdsFill(Map<String, Object> claim) {
+    return claim.containsKey("fill_number") && !claim.containsKey("partial_claim_id");
   }
 
   /** Returns null if it is unchanged. */
@@ -80,6 +102,7 @@ final class PrescriptionUpdate {
     long timeMs = block.getLogTimeMs();
     claimsByKey.clear();
     cancelled = null;
+    assignedPharmacy = request.get("assigned_pharmacy");
     registration = new HashMap<>(request);
     registration.put("registered_at_ms", timeMs);
     registration.put(
@@ -93,7 +116,9 @@ final class PrescriptionUpdate {
   private Map<String, Object> approveClaim(
       ClaimKey key, long timeMs, Map<String, Object> request, Map<String, Object> result) {
     Map<String, Object> claim = createClaim(key);
-    claim.put("quantity", Database.getLong(request, "quantity"));
+    for (String name : COPIED_FIELDS) {
+      claim.compute(name, (_, _) -> request.get(name));
+    }
     claim.put("fill_number", Database.getLong(result, "fill_number"));
     claim.put("approved_at_ms", timeMs);
     claimsByKey.putIfAbsent(key, claim);

@@ -23,7 +23,9 @@ final class RowBatch {
           "cancelled",
           "registrant",
           "unlisted_claim_count",
-          "object");
+          "object",
+          "assigned_pharmacy",
+          "allows_override");
   private static final List<String> CLAIM_COLUMNS =
       List.of(
           "prescription_id",
@@ -33,7 +35,10 @@ final class RowBatch {
           "fill_number",
           "approved_at_ms",
           "reversed",
-          "reversed_at_ms");
+          "reversed_at_ms",
+          "days_supply",
+          "override_reason",
+          "partial_claim_id");
 
   private final List<String> columns;
   private final String sql;

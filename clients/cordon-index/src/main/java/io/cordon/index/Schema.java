@@ -6,7 +6,18 @@ import java.util.List;
 
 /** The tables and their SQL indexes. docs/search.md describes them. */
 final class Schema {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Release 0.5.0 and earlier wrote it. */
+  static final int OLDEST_VERSION = 1;
+
+  private static final List<String> VERSION_2_COLUMNS =
+      List.of(
+          "prescriptions ADD COLUMN assigned_pharmacy BIGINT",
+          "prescriptions ADD COLUMN allows_override BOOLEAN",
+          "claims ADD COLUMN days_supply INTEGER",
+          "claims ADD COLUMN override_reason TEXT",
+          "claims ADD COLUMN partial_claim_id TEXT");
 
   private static final List<String> TABLES =
       List.of(
@@ -52,17 +63,32 @@ final class Schema {
       throw new IllegalArgumentException(database.getName() + " must have the encoding UTF8");
     }
     for (String table : TABLES) {
-      database.executeUpdate(
-          "CREATE TABLE "
-              + (database.isPostgres()
-                  ? table.replace("TEXT", "TEXT COLLATE \"C\"").replace("BLOB", "BYTEA")
-                  : table));
+      database.executeUpdate("CREATE TABLE " + translateTypes(database, table));
     }
+    upgradeTables(database);
     if (database.isPostgres()) {
       // An update that fits in its row's page writes no SQL index.
       database.executeUpdate("ALTER TABLE prescriptions SET (fillfactor = 90)");
       database.executeUpdate("ALTER TABLE claims SET (fillfactor = 90)");
     }
+  }
+
+  /** Converts the tables of {@link #OLDEST_VERSION}. An INTEGER of SQLite can hold a fraction. */
+  static void upgradeTables(Database database) throws SQLException {
+    for (String column : VERSION_2_COLUMNS) {
+      database.executeUpdate("ALTER TABLE " + translateTypes(database, column));
+    }
+    if (database.isPostgres()) {
+      database.executeUpdate("ALTER TABLE prescriptions ALTER quantity_per_fill TYPE NUMERIC");
+      database.executeUpdate("ALTER TABLE claims ALTER quantity TYPE NUMERIC");
+    }
+    database.executeUpdate("UPDATE index_state SET schema_version = ?", VERSION);
+  }
+
+  private static String translateTypes(Database database, String definition) {
+    return database.isPostgres()
+        ? definition.replace("TEXT", "TEXT COLLATE \"C\"").replace("BLOB", "BYTEA")
+        : definition;
   }
 
   /** Follows the first load of a backup, because sorting once is faster than random insertions. */

@@ -38,7 +38,7 @@ public record SearchQuery(
       """
       SELECT prescription_id, patient_id, drug_code, quantity_per_fill, fills, min_refill_interval_ms,
         valid_for_ms, registered_at_ms, expires_at_ms, fills_remaining, cancelled, registrant,
-        (SELECT name FROM clients WHERE id = registrant) AS registrant_name
+        (SELECT name FROM clients WHERE id = registrant) AS registrant_name%s
       FROM prescriptions
       WHERE patient_id = ? AND (registered_at_ms BETWEEN ? AND ? OR registered_at_ms IS NULL)
       ORDER BY registered_at_ms NULLS FIRST, prescription_id LIMIT ?
@@ -59,7 +59,8 @@ public record SearchQuery(
   public Answer runSearch(Database database) throws IOException {
     return database.runTransaction(
         () -> {
-          long completeUntilMs = IndexState.readState(database).cursor().getWatermarkMs();
+          IndexState state = IndexState.readState(database);
+          long completeUntilMs = state.cursor().getWatermarkMs();
           if (completeUntilMs <= 0) {
             throw new IOException(
                 database.getName()
@@ -68,7 +69,14 @@ public record SearchQuery(
           List<Map<String, Object>> rows =
               listsPrescriptions()
                   ? database.queryRows(
-                      PRESCRIPTION_QUERY, requireNonNull(patientId), sinceMs, untilMs, limit + 1L)
+                      PRESCRIPTION_QUERY.formatted(
+                          state.schemaVersion() > Schema.OLDEST_VERSION
+                              ? ", assigned_pharmacy, allows_override"
+                              : ""),
+                      requireNonNull(patientId),
+                      sinceMs,
+                      untilMs,
+                      limit + 1L)
                   : queryClaims(database);
           return new Answer(
               rows.subList(0, Math.min(limit, rows.size())), rows.size() > limit, completeUntilMs);

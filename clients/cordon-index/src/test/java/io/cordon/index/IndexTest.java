@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cordon.client.changefeed.FeedCursor;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.prescriptions.ClaimOptions;
 import io.cordon.prescriptions.PrescriptionRequest;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.prescriptions.Quantity;
 import io.cordon.protocol.ClusterIdentity;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +106,49 @@ class IndexTest {
         assertTablesEqualState();
       }
     }
+  }
+
+  @Test
+  void theTablesFollowPartialFillsOverridesAndTransfers() throws Exception {
+    for (int index = 1; index <= 2_500; index++) {
+      objects.executeRequest(random.nextInt(2), drawRequestWithOptions());
+      if (random.nextInt(index % 1_000 < 500 ? 3 : 60) == 0) {
+        applyChanges(random.nextInt(2));
+      }
+      if (index % 100 == 0) {
+        assertTablesEqualState();
+      }
+    }
+  }
+
+  @Test
+  void theTablesOfSchemaVersion1AreSearchedAndConverted() throws Exception {
+    registerPrescription("RX", "P");
+    objects.executeRequest(1, new Authorize("RX", "C", 1));
+    applyChanges(0, 1);
+    for (String column : List.of("assigned_pharmacy", "allows_override")) {
+      executeSql("ALTER TABLE prescriptions DROP COLUMN " + column);
+    }
+    for (String column : List.of("days_supply", "override_reason", "partial_claim_id")) {
+      executeSql("ALTER TABLE claims DROP COLUMN " + column);
+    }
+    if (database.isPostgres()) {
+      executeSql("ALTER TABLE claims ALTER quantity TYPE INTEGER");
+    }
+    executeSql("UPDATE index_state SET schema_version = 1");
+    assertThat(runSearch(new SearchQuery("P", null, null, null, 0, Long.MAX_VALUE, 9)).matches())
+        .hasSize(1);
+
+    writer = createWriter(database);
+    objects.executeRequest(
+        1, new Authorize("RX", "D", new Quantity(8_500), ClaimOptions.NONE.withDaysSupply(7)));
+    assertTablesEqualState();
+    assertThat(
+            runSearch(new SearchQuery(null, null, "D", null, 0, Long.MAX_VALUE, 9))
+                .matches()
+                .getFirst())
+        .containsEntry("quantity", new BigDecimal("8.5"))
+        .containsEntry("days_supply", 7L);
   }
 
   @Test
@@ -225,6 +271,37 @@ class IndexTest {
                   : new PrescriptionRequest.Reinstate(id);
           default -> new Authorize(id, claim, 30);
         });
+  }
+
+  private PrescriptionRequest drawRequestWithOptions() {
+    String id = IDS.get(random.nextInt(3));
+    String claim = IDS.get(random.nextInt(8));
+    Quantity quantity = new Quantity(250L * random.nextInt(1, 40));
+    ClaimOptions options =
+        new ClaimOptions(
+            random.nextBoolean() ? 30 : null,
+            random.nextBoolean() ? IDS.get(3) : null,
+            random.nextBoolean() ? IDS.get(random.nextInt(8)) : null);
+    OptionalLong pharmacy = random.nextBoolean() ? OptionalLong.empty() : OptionalLong.of(1);
+    return switch (random.nextInt(16)) {
+      case 0, 1 ->
+          new Register(
+              id,
+              "P",
+              "D",
+              new Quantity(20_125),
+              6,
+              4_000,
+              150_000,
+              pharmacy,
+              random.nextBoolean());
+      case 2 -> new PrescriptionRequest.Reverse(id, claim, pharmacy);
+      case 3, 4 ->
+          new PrescriptionRequest.Rebill(id, claim, IDS.get(random.nextInt(8)), quantity, options);
+      case 5 -> new PrescriptionRequest.Transfer(id, random.nextInt(2));
+      case 6 -> new PrescriptionRequest.Unassign(id);
+      default -> new Authorize(id, claim, quantity, options);
+    };
   }
 
   private void assertTablesEqualState() throws IOException {

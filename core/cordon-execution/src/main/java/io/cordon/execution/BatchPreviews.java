@@ -1,5 +1,6 @@
 package io.cordon.execution;
 
+import io.cordon.protocol.ClientRoles;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -15,7 +16,7 @@ final class BatchPreviews {
     return new SpeculativeService.Call(
         request.getObject(),
         Integer.toUnsignedLong(caller.getId()),
-        ServiceCall.listRoleNames(caller),
+        ClientRoles.listNames(caller),
         request.getPayload().toByteArray());
   }
 

@@ -73,6 +73,7 @@ final class ChangeRecorder {
             .setRequest(request.toBuilder().clearObject().clearSessionId())
             .setResult(result.getPayload())
             .addAllRolesValue(caller.getRolesValueList())
+            .addAllServiceRoles(caller.getServiceRolesList())
             .build());
     call.getWrites().forEach((key, entry) -> writes.add(Map.entry(key, entry)));
   }

@@ -121,6 +121,7 @@ public final class ChangeReplayer {
           Client.newBuilder()
               .setId(request.getClient())
               .addAllRolesValue(change.getRolesValueList())
+              .addAllServiceRoles(change.getServiceRolesList())
               .build();
       ServiceCall call =
           new ServiceCall(

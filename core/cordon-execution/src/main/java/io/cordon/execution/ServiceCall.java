@@ -11,7 +11,6 @@ import io.cordon.protocol.proto.Role;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -149,10 +148,6 @@ final class ServiceCall implements BudgetedContext {
     return true;
   }
 
-  static List<String> listRoleNames(Client client) {
-    return client.getRolesList().stream().map(ROLE_NAMES::get).toList();
-  }
-
   NavigableMap<KeyHash, Entry> getWrites() {
     return writes;
   }
@@ -243,7 +238,7 @@ final class ServiceCall implements BudgetedContext {
         return true;
       }
     }
-    return false;
+    return caller.getServiceRolesCount() > 0 && caller.getServiceRolesList().contains(role);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.cordon.api;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * A deterministic state machine that Cordon replicates, found with {@link java.util.ServiceLoader}.
@@ -30,6 +31,14 @@ public interface Service {
    * @throws IllegalArgumentException naming the setting that is unknown or invalid
    */
   default void validateSettings(Map<String, String> settings) {}
+
+  /**
+   * Returns the roles that operators can grant besides the built-in ones, for {@link
+   * ServiceContext#hasRole}. There are at most 64, and each matches {@code [a-z][a-z0-9_-]{0,31}}.
+   */
+  default Set<String> getRoles() {
+    return Set.of();
+  }
 
   /**
    * Returns how long entries stay visible after the expiry time that they were stored with. The

@@ -1,5 +1,9 @@
 package io.cordon.api;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -40,6 +44,22 @@ public interface ServiceCodec {
    */
   default Optional<String> findOperationName(Map<String, ?> request) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the OpenAPI 3.1 schemas that a gateway serves under {@code components.schemas}: a YAML
+   * or JSON mapping from names to schemas, with at least {@code Request} and {@code Result}. By
+   * default it is the resource {@code META-INF/cordon/NAME.schemas.yaml}, with the service's name.
+   */
+  default Optional<String> findSchemas() {
+    String name = "META-INF/cordon/" + getServiceName() + ".schemas.yaml";
+    try (InputStream input = getClass().getClassLoader().getResourceAsStream(name)) {
+      return input == null
+          ? Optional.empty()
+          : Optional.of(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Reads what {@link BinaryWriter} wrote. Malformed input throws IllegalArgumentException. */
 final class BinaryReader {
@@ -99,6 +100,16 @@ final class BinaryReader {
     if (!isAtEnd()) {
       throw new IllegalArgumentException("unexpected bytes at offset " + position);
     }
+  }
+
+  int readDeficit() {
+    return readIntUpTo(Quantity.SCALE - 1);
+  }
+
+  /** Reads a client id that {@link BinaryWriter#writeOptionalId} wrote. */
+  OptionalLong readOptionalId() {
+    long value = readLong();
+    return value == 0 ? OptionalLong.empty() : OptionalLong.of(value - 1);
   }
 
   private int readIntUpTo(int maximum) {

@@ -3,6 +3,7 @@ package io.cordon.prescriptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /** Writes unsigned LEB128 integers and length-prefixed UTF-8 strings. */
 final class BinaryWriter {
@@ -41,6 +42,10 @@ final class BinaryWriter {
     }
     output[byteCount++] = (byte) remaining;
     return this;
+  }
+
+  BinaryWriter writeOptionalId(OptionalLong id) {
+    return writeLong(id.orElse(-1) + 1);
   }
 
   BinaryWriter writeBoolean(boolean value) {

@@ -27,7 +27,13 @@ public enum Field {
   /** A field that the operation does not have. Its name follows this code. */
   UNKNOWN,
   /** A client id. It is optional, and the last field of its payload. */
-  PHARMACY(0, Integer.MAX_VALUE);
+  PHARMACY(0, Integer.MAX_VALUE),
+  TO_PHARMACY(0, Integer.MAX_VALUE),
+  ASSIGNED_PHARMACY(0, Integer.MAX_VALUE),
+  ALLOWS_OVERRIDE,
+  DAYS_SUPPLY(1, 999),
+  OVERRIDE_REASON,
+  PARTIAL_CLAIM_ID;
 
   static final int MAX_ID_BYTES = 64;
 
@@ -52,22 +58,46 @@ public enum Field {
     return switch (this) {
       case PAGE, UNKNOWN -> 1;
       case PHARMACY -> PrescriptionService.UNDO_REVISION;
+      case TO_PHARMACY,
+          ASSIGNED_PHARMACY,
+          ALLOWS_OVERRIDE,
+          DAYS_SUPPLY,
+          OVERRIDE_REASON,
+          PARTIAL_CLAIM_ID ->
+          PrescriptionService.CLAIM_OPTIONS_REVISION;
       default -> 0;
     };
   }
 
   boolean isOptional() {
-    return this == PHARMACY;
+    return this == PHARMACY || isTagged();
+  }
+
+  /** Returns whether a payload has this field after its code, and only if it is present. */
+  boolean isTagged() {
+    return compareTo(ASSIGNED_PHARMACY) >= 0;
+  }
+
+  boolean isQuantity() {
+    return this == QUANTITY || this == QUANTITY_PER_FILL;
   }
 
   boolean isNumeric() {
     return maximum > 0;
   }
 
-  /** Returns whether {@code value} is a {@link Long} in range or a well-formed id, as required. */
+  /** Returns whether {@code value} has this field's type, and is in range or a well-formed id. */
   boolean acceptsValue(@Nullable Object value) {
     if (value == null) {
       return isOptional();
+    }
+    if (this == ALLOWS_OVERRIDE) {
+      return value instanceof Boolean;
+    }
+    if (isQuantity()) {
+      return value instanceof Quantity quantity
+          && quantity.thousandths() > 0
+          && quantity.getCeiling() <= maximum;
     }
     if (isNumeric()) {
       return value instanceof Long number && number >= minimum && number <= maximum;

@@ -11,12 +11,15 @@ enum Operation {
   CANCEL,
   GET,
   HISTORY,
-  REINSTATE;
+  REINSTATE,
+  TRANSFER,
+  UNASSIGN;
 
   int getFirstRevision() {
     return switch (this) {
       case HISTORY -> 1;
       case REINSTATE -> PrescriptionService.UNDO_REVISION;
+      case TRANSFER, UNASSIGN -> PrescriptionService.CLAIM_OPTIONS_REVISION;
       default -> 0;
     };
   }
@@ -32,12 +35,29 @@ enum Operation {
               Field.QUANTITY_PER_FILL,
               Field.FILLS,
               Field.MIN_REFILL_INTERVAL_MS,
-              Field.VALID_FOR_MS);
-      case AUTHORIZE -> List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.QUANTITY);
+              Field.VALID_FOR_MS,
+              Field.ASSIGNED_PHARMACY,
+              Field.ALLOWS_OVERRIDE);
+      case AUTHORIZE ->
+          List.of(
+              Field.PRESCRIPTION_ID,
+              Field.CLAIM_ID,
+              Field.QUANTITY,
+              Field.DAYS_SUPPLY,
+              Field.OVERRIDE_REASON,
+              Field.PARTIAL_CLAIM_ID);
       case REVERSE -> List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.PHARMACY);
       case REBILL ->
-          List.of(Field.PRESCRIPTION_ID, Field.CLAIM_ID, Field.NEW_CLAIM_ID, Field.QUANTITY);
-      case CANCEL, GET, REINSTATE -> List.of(Field.PRESCRIPTION_ID);
+          List.of(
+              Field.PRESCRIPTION_ID,
+              Field.CLAIM_ID,
+              Field.NEW_CLAIM_ID,
+              Field.QUANTITY,
+              Field.DAYS_SUPPLY,
+              Field.OVERRIDE_REASON,
+              Field.PARTIAL_CLAIM_ID);
+      case TRANSFER -> List.of(Field.PRESCRIPTION_ID, Field.TO_PHARMACY);
+      case CANCEL, GET, REINSTATE, UNASSIGN -> List.of(Field.PRESCRIPTION_ID);
       case HISTORY -> List.of(Field.PRESCRIPTION_ID, Field.PAGE);
     };
   }

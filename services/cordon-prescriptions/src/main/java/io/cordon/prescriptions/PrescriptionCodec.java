@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * value is the same as an absent field.
  */
 public final class PrescriptionCodec implements ServiceCodec {
+  static final String QUANTITY_REMAINING = "quantity_remaining";
+
   private final int revision;
 
   public PrescriptionCodec() {
@@ -75,7 +77,10 @@ public final class PrescriptionCodec implements ServiceCodec {
       }
       Object value = request.get(field.getJsonName());
       if (value instanceof Number number) {
-        value = toExactLong(number);
+        value = convertNumber(field, number);
+        if (value == null && field.isTagged()) {
+          return RequestFormat.encodeInvalidRequest(field, id);
+        }
       } else if (value == null && field == Field.PAGE) {
         value = 0L;
       }
@@ -90,6 +95,16 @@ public final class PrescriptionCodec implements ServiceCodec {
         : RequestFormat.encodeUnknownField(unknownNames.first(), id);
   }
 
+  private @Nullable Object convertNumber(Field field, Number number) {
+    if (!field.isQuantity()) {
+      return toExactLong(number);
+    }
+    return Quantity.parseNumber(number) instanceof Quantity quantity
+            && (quantity.isWhole() || revision >= PrescriptionService.CLAIM_OPTIONS_REVISION)
+        ? quantity
+        : null;
+  }
+
   @Override
   public Optional<Map<String, Object>> decodeRequest(byte[] payload) {
     RequestFormat.RequestFields request;
@@ -102,7 +117,11 @@ public final class PrescriptionCodec implements ServiceCodec {
     json.put(Field.OP.getJsonName(), request.operation().name().toLowerCase(Locale.ROOT));
     List<Field> fields = request.operation().getFields();
     for (int index = 0; index < request.values().size(); index++) {
-      json.put(fields.get(index).getJsonName(), request.values().get(index));
+      Object value = request.values().get(index);
+      if (value instanceof Quantity quantity) {
+        value = quantity.isWhole() ? (Object) quantity.getCeiling() : quantity.toBigDecimal();
+      }
+      putIfPresent(json, fields.get(index), value);
     }
     return Optional.of(json);
   }
@@ -125,7 +144,12 @@ public final class PrescriptionCodec implements ServiceCodec {
       case PrescriptionResult.Approved approved -> {
         json.put("fill_number", approved.fillNumber());
         json.put("fills_remaining", approved.fillsRemaining());
+        if (approved.quantityRemaining() instanceof Quantity remaining) {
+          json.put(QUANTITY_REMAINING, remaining.toJsonNumber());
+        }
       }
+      case PrescriptionResult.Transferred transfer ->
+          transfer.fromPharmacyId().ifPresent(id -> json.put("from_pharmacy", id));
       case PrescriptionResult.AlreadyCancelled _ -> json.put("already_cancelled", true);
       case PrescriptionResult.Reversed reversed ->
           json.put("fill_released", reversed.fillReleased());
@@ -158,10 +182,12 @@ public final class PrescriptionCodec implements ServiceCodec {
     json.put(Field.PRESCRIPTION_ID.getJsonName(), terms.prescriptionId());
     json.put(Field.PATIENT_ID.getJsonName(), terms.patientId());
     json.put(Field.DRUG_CODE.getJsonName(), terms.drugCode());
-    json.put(Field.QUANTITY_PER_FILL.getJsonName(), terms.quantityPerFill());
+    json.put(Field.QUANTITY_PER_FILL.getJsonName(), terms.exactQuantityPerFill().toJsonNumber());
     json.put(Field.FILLS.getJsonName(), terms.fills());
     json.put(Field.MIN_REFILL_INTERVAL_MS.getJsonName(), terms.minRefillIntervalMs());
     json.put(Field.VALID_FOR_MS.getJsonName(), terms.validForMs());
+    terms.assignedPharmacyId().ifPresent(id -> json.put(Field.ASSIGNED_PHARMACY.getJsonName(), id));
+    putIfPresent(json, Field.ALLOWS_OVERRIDE, terms.allowsOverride() ? true : null);
     json.put("expires_at_ms", found.expiresAtMs());
     json.put("fills_remaining", found.fillsRemaining());
     json.put("cancelled", found.cancelled());
@@ -172,10 +198,13 @@ public final class PrescriptionCodec implements ServiceCodec {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("pharmacy", claim.pharmacyId());
     json.put(Field.CLAIM_ID.getJsonName(), claim.claimId());
-    if (claim.quantity() > 0) {
-      json.put(Field.QUANTITY.getJsonName(), claim.quantity());
+    if (claim.exactQuantity().thousandths() > 0) {
+      json.put(Field.QUANTITY.getJsonName(), claim.exactQuantity().toJsonNumber());
       json.put("approved_at_ms", claim.approvedAtMs());
     }
+    putIfPresent(json, Field.DAYS_SUPPLY, claim.options().daysSupply());
+    putIfPresent(json, Field.OVERRIDE_REASON, claim.options().overrideReason());
+    putIfPresent(json, Field.PARTIAL_CLAIM_ID, claim.options().partialClaimId());
     json.put("reversed", claim.reversed());
     if (claim.reversed()) {
       json.put("reversed_at_ms", claim.reversedAtMs());
@@ -183,10 +212,16 @@ public final class PrescriptionCodec implements ServiceCodec {
     return json;
   }
 
+  private static void putIfPresent(Map<String, Object> json, Field field, @Nullable Object value) {
+    if (value != null) {
+      json.put(field.getJsonName(), value);
+    }
+  }
+
   @Override
   public boolean isApplied(Map<String, ?> request, Map<String, ?> result) {
     return switch (Status.valueOf(String.valueOf(result.get("status")))) {
-      case REGISTERED, APPROVED, REVERSED, REINSTATED -> true;
+      case REGISTERED, APPROVED, REVERSED, REINSTATED, TRANSFERRED -> true;
       case CANCELLED ->
           Operation.CANCEL
               .name()

@@ -11,6 +11,8 @@ import java.util.function.Function;
 /** Converts stored entries to JSON. {@link PrescriptionImport} is the inverse. */
 final class PrescriptionExport {
   static final String ADJACENT_CLAIMS = "adjacent_claims";
+  static final String OVERRIDDEN_SEQUENCE = "overridden_claim_sequence";
+  static final String OVERRIDDEN_NEXT_FILL = "overridden_next_fill_at_ms";
 
   private PrescriptionExport() {}
 
@@ -52,6 +54,10 @@ final class PrescriptionExport {
     json.put("registrant", record.registrantId);
     json.put("next_fill_at_ms", record.nextFillAtMs);
     json.put("latest_claim_sequence", record.latestClaimSequence);
+    if (record.overriddenClaimSequence != 0) {
+      json.put(OVERRIDDEN_SEQUENCE, record.overriddenClaimSequence);
+      json.put(OVERRIDDEN_NEXT_FILL, record.overriddenNextFillAtMs);
+    }
     json.put("unlisted_claim_count", record.claimCount - record.listedClaimCount);
     if (record.hasAdjacentClaims) {
       json.put(ADJACENT_CLAIMS, true);
@@ -69,6 +75,10 @@ final class PrescriptionExport {
       Map<String, Object> json = PrescriptionCodec.formatClaim(claim.describeClaim(key));
       if (!claim.isReversed()) {
         json.put("fill_number", claim.fillNumber());
+        if (claim.describeApproval(record.terms).quantityRemaining()
+            instanceof Quantity remaining) {
+          json.put(PrescriptionCodec.QUANTITY_REMAINING, remaining.toJsonNumber());
+        }
       }
       claims.add(json);
       key = Objects.requireNonNull(claim.details()).previous();

@@ -5,15 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cordon.api.StoredRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the entries of a prescription that {@link PrescriptionExport} converted to JSON. */
 final class PrescriptionImport {
   private final PrescriptionRecord record;
   private final List<StoredRecord.Entry> entries = new ArrayList<>();
+
+  /** The position of each claim's entry, which a completion changes. */
+  private final Map<ClaimKey, Integer> entryIndexes = new HashMap<>();
+
   private int approvedClaimCount;
 
   private PrescriptionImport(FieldReader fields) {
@@ -22,10 +28,15 @@ final class PrescriptionImport {
             fields.readId(Field.PRESCRIPTION_ID),
             fields.readId(Field.PATIENT_ID),
             fields.readId(Field.DRUG_CODE),
-            (int) fields.readNumber(Field.QUANTITY_PER_FILL),
+            fields.readQuantity(Field.QUANTITY_PER_FILL),
             (int) fields.readNumber(Field.FILLS),
             fields.readNumber(Field.MIN_REFILL_INTERVAL_MS),
-            fields.readNumber(Field.VALID_FOR_MS));
+            fields.readNumber(Field.VALID_FOR_MS),
+            fields.hasField(Field.ASSIGNED_PHARMACY)
+                ? OptionalLong.of(fields.readNumber(Field.ASSIGNED_PHARMACY))
+                : OptionalLong.empty(),
+            fields.hasField(Field.ALLOWS_OVERRIDE)
+                && fields.readValue(Field.ALLOWS_OVERRIDE.getJsonName(), Boolean.class));
     record =
         new PrescriptionRecord(
             terms, fields.readLong("registrant"), fields.readLong("expires_at_ms"));
@@ -43,6 +54,11 @@ final class PrescriptionImport {
       addClaim(new FieldReader(claim));
     }
     record.latestClaimSequence = fields.readInt("latest_claim_sequence", record.claimCount);
+    if (terms.allowsOverride() && fields.hasField(PrescriptionExport.OVERRIDDEN_SEQUENCE)) {
+      record.overriddenClaimSequence =
+          fields.readInt(PrescriptionExport.OVERRIDDEN_SEQUENCE, record.claimCount);
+      record.overriddenNextFillAtMs = fields.readLong(PrescriptionExport.OVERRIDDEN_NEXT_FILL);
+    }
     fields.requireEnd();
   }
 
@@ -82,20 +98,59 @@ final class PrescriptionImport {
                 entries.add(
                     ClaimHistory.createIndexEntry(id, page, lastClaim, record.expiresAtMs)));
     record.claimCount++;
-    approvedClaimCount += isReversed ? 0 : 1;
+    Quantity quantity = wasApproved ? fields.readQuantity(Field.QUANTITY) : Quantity.ZERO;
+    ClaimOptions options = wasApproved ? fields.readOptions() : ClaimOptions.NONE;
+    long otherThousandths = 0;
+    if (!isReversed && options.partialClaimId() instanceof String partialClaimId) {
+      addCompletion(new ClaimKey(key.pharmacyId(), partialClaimId), quantity);
+      otherThousandths = readOtherThousandths(fields, quantity);
+    } else if (!isReversed) {
+      approvedClaimCount++;
+    }
     ClaimRecord claim =
         new ClaimRecord(
             isReversed ? 0 : record.claimCount,
             isReversed ? 0 : fields.readInt("fill_number", record.terms.fills()),
             new ClaimRecord.Details(
-                wasApproved ? (int) fields.readNumber(Field.QUANTITY) : 0,
+                quantity,
                 wasApproved ? fields.readLong("approved_at_ms") : 0,
                 isReversed ? fields.readLong("reversed_at_ms") : 0,
-                previous));
+                previous,
+                options),
+            otherThousandths);
     fields.requireEnd();
+    entryIndexes.put(key, entries.size());
     entries.add(
         new StoredRecord.Entry(
             record.createClaimKey(key), claim.encodeClaim(), record.expiresAtMs));
+  }
+
+  private long readOtherThousandths(FieldReader fields, Quantity quantity) {
+    String name = PrescriptionCodec.QUANTITY_REMAINING;
+    long limit = record.terms.exactQuantityPerFill().thousandths() - quantity.thousandths();
+    if (Quantity.parseNumber(fields.readValue(name, Number.class)) instanceof Quantity remaining
+        && remaining.thousandths() >= 0
+        && remaining.thousandths() < limit) {
+      return limit - remaining.thousandths();
+    }
+    throw FieldReader.createError(name);
+  }
+
+  private void addCompletion(ClaimKey partialKey, Quantity quantity) {
+    if (entryIndexes.get(partialKey) instanceof Integer index) {
+      StoredRecord.Entry entry = entries.get(index);
+      ClaimRecord partial =
+          ClaimRecord.decodeClaim(entry.value()).addCompletedThousandths(quantity.thousandths());
+      if (!partial.isReversed()
+          && partial.findPartialClaimId() == null
+          && partial.getFillThousandths() <= record.terms.exactQuantityPerFill().thousandths()) {
+        entries.set(
+            index, new StoredRecord.Entry(entry.key(), partial.encodeClaim(), entry.expiresAtMs()));
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        "partial_claim_id must name an earlier claim whose fill has room for the quantity");
   }
 
   /** Consumes the fields of a JSON object, so that those that remain are unknown. */
@@ -111,6 +166,25 @@ final class PrescriptionImport {
 
     boolean hasField(String name) {
       return fields.containsKey(name);
+    }
+
+    boolean hasField(Field field) {
+      return hasField(field.getJsonName());
+    }
+
+    Quantity readQuantity(Field field) {
+      if (Quantity.parseNumber(readValue(field.getJsonName(), Number.class))
+          instanceof Quantity quantity) {
+        return checkValue(field, quantity);
+      }
+      throw createError(field.getJsonName());
+    }
+
+    ClaimOptions readOptions() {
+      return new ClaimOptions(
+          hasField(Field.DAYS_SUPPLY) ? Integer.valueOf((int) readNumber(Field.DAYS_SUPPLY)) : null,
+          hasField(Field.OVERRIDE_REASON) ? readId(Field.OVERRIDE_REASON) : null,
+          hasField(Field.PARTIAL_CLAIM_ID) ? readId(Field.PARTIAL_CLAIM_ID) : null);
     }
 
     <T> T readValue(String name, Class<T> type) {

@@ -8,7 +8,9 @@ import io.cordon.prescriptions.PrescriptionRequest.Register;
  * this record and the cost of a request do not depend on how many there are.
  */
 final class PrescriptionRecord {
-  final Register terms;
+  /** Only a transfer changes them. */
+  Register terms;
+
   final long registrantId;
   final long expiresAtMs;
 
@@ -22,14 +24,21 @@ final class PrescriptionRecord {
   int claimCount;
 
   /**
-   * The sequence number of the latest approval, or 0 if it was reversed. No earlier approval can
-   * deny a refill: its interval had passed when the latest was granted, and log time never
-   * decreases.
+   * The sequence number of the latest fill's claim, or 0 if it was reversed. Only the overridden
+   * claim can also deny a refill: the other intervals had passed when the latest was granted, and
+   * log time never decreases.
    */
   int latestClaimSequence;
 
   /** The first log time at which a refill is allowed. */
   long nextFillAtMs;
+
+  /**
+   * What the two fields above were before the latest fill, if that had an override; otherwise 0.
+   */
+  int overriddenClaimSequence;
+
+  long overriddenNextFillAtMs;
 
   /** The claims in the {@link ClaimHistory}: all but those that revision 0 stored. */
   int listedClaimCount;
@@ -69,6 +78,11 @@ final class PrescriptionRecord {
     if (reader.hasHistory()) {
       record.listedClaimCount = reader.readInt();
       record.lastListedClaim = ClaimKey.readKey(reader);
+      if (!reader.isAtEnd()) {
+        record.terms = readOptions(reader, record.terms);
+        record.overriddenClaimSequence = reader.readInt();
+        record.overriddenNextFillAtMs = reader.readLong();
+      }
     }
     reader.requireEnd();
     return record;
@@ -97,6 +111,10 @@ final class PrescriptionRecord {
         .writeLong(nextFillAtMs);
     if (isIdentified) {
       lastListedClaim.writeKey(writer.writeLong(listedClaimCount));
+      if (hasOptions(terms)) {
+        writeOptions(writer, terms);
+        writer.writeLong(overriddenClaimSequence).writeLong(overriddenNextFillAtMs);
+      }
     }
     return writer.toByteArray();
   }
@@ -106,12 +124,36 @@ final class PrescriptionRecord {
         terms, expiresAtMs, terms.fills() - usedFillCount, cancelled);
   }
 
-  /** Writes every field of {@code terms} except the prescription id. */
+  boolean isAssignedToAnother(long clientId) {
+    return terms.assignedPharmacyId().orElse(clientId) != clientId;
+  }
+
+  static boolean hasOptions(Register terms) {
+    return !terms.exactQuantityPerFill().isWhole()
+        || terms.assignedPharmacyId().isPresent()
+        || terms.allowsOverride();
+  }
+
+  static void writeOptions(BinaryWriter writer, Register terms) {
+    writer
+        .writeLong(terms.exactQuantityPerFill().getDeficit())
+        .writeOptionalId(terms.assignedPharmacyId())
+        .writeBoolean(terms.allowsOverride());
+  }
+
+  static Register readOptions(BinaryReader reader, Register terms) {
+    return terms.withOptions(
+        terms.exactQuantityPerFill().addThousandths(-reader.readDeficit()),
+        reader.readOptionalId(),
+        reader.readBoolean());
+  }
+
+  /** Writes {@code terms} without the prescription id and the options. */
   static void writeTerms(BinaryWriter writer, Register terms) {
     writer
         .writeString(terms.patientId())
         .writeString(terms.drugCode())
-        .writeLong(terms.quantityPerFill())
+        .writeLong(terms.exactQuantityPerFill().getCeiling())
         .writeLong(terms.fills())
         .writeLong(terms.minRefillIntervalMs())
         .writeLong(terms.validForMs());

@@ -16,41 +16,98 @@ public sealed interface PrescriptionRequest {
   /** Returns the routing key and payload to submit. */
   EncodedRequest encode();
 
-  /** Creates a prescription that expires {@code validForMs} after this request's log time. */
+  /**
+   * Creates a prescription that expires {@code validForMs} after this request's log time.
+   *
+   * @param assignedPharmacyId the only client that may claim it, if there is one
+   * @param allowsOverride whether a claim may override the refill interval
+   */
   record Register(
       String prescriptionId,
       String patientId,
       String drugCode,
-      int quantityPerFill,
+      Quantity exactQuantityPerFill,
       int fills,
       long minRefillIntervalMs,
-      long validForMs)
+      long validForMs,
+      OptionalLong assignedPharmacyId,
+      boolean allowsOverride)
       implements PrescriptionRequest {
+    public Register(
+        String prescriptionId,
+        String patientId,
+        String drugCode,
+        int quantityPerFill,
+        int fills,
+        long minRefillIntervalMs,
+        long validForMs) {
+      this(
+          prescriptionId,
+          patientId,
+          drugCode,
+          Quantity.ofUnits(quantityPerFill),
+          fills,
+          minRefillIntervalMs,
+          validForMs,
+          OptionalLong.empty(),
+          /* allowsOverride= */ false);
+    }
+
+    /** Throws ArithmeticException if the quantity has a fraction. */
+    public int quantityPerFill() {
+      return exactQuantityPerFill.toIntExact();
+    }
+
+    Register withOptions(Quantity quantity, OptionalLong pharmacyId, boolean isOverrideAllowed) {
+      return new Register(
+          prescriptionId,
+          patientId,
+          drugCode,
+          quantity,
+          fills,
+          minRefillIntervalMs,
+          validForMs,
+          pharmacyId,
+          isOverrideAllowed);
+    }
+
     @Override
     public EncodedRequest encode() {
       return RequestFormat.encodeRequest(
           Operation.REGISTER,
-          List.of(
+          Arrays.<@Nullable Object>asList(
               prescriptionId,
               patientId,
               drugCode,
-              (long) quantityPerFill,
+              exactQuantityPerFill,
               (long) fills,
               minRefillIntervalMs,
-              validForMs));
+              validForMs,
+              assignedPharmacyId.isPresent() ? assignedPharmacyId.getAsLong() : null,
+              allowsOverride));
     }
   }
 
   /**
-   * Claims one fill. Repeating an approved claim returns the original approval, or CLAIM_CONFLICT
-   * if the quantity differs.
+   * Claims one fill, or more of a partial one. Repeating an approved claim returns the original
+   * approval, or CLAIM_CONFLICT if the quantity or the options differ.
    */
-  record Authorize(String prescriptionId, String claimId, int quantity)
+  record Authorize(
+      String prescriptionId, String claimId, Quantity exactQuantity, ClaimOptions options)
       implements PrescriptionRequest {
+    public Authorize(String prescriptionId, String claimId, int quantity) {
+      this(prescriptionId, claimId, Quantity.ofUnits(quantity), ClaimOptions.NONE);
+    }
+
+    /** Throws ArithmeticException if the quantity has a fraction. */
+    public int quantity() {
+      return exactQuantity.toIntExact();
+    }
+
     @Override
     public EncodedRequest encode() {
-      return RequestFormat.encodeRequest(
-          Operation.AUTHORIZE, List.of(prescriptionId, claimId, (long) quantity));
+      return RequestFormat.encodeClaim(
+          Operation.AUTHORIZE, options, prescriptionId, claimId, exactQuantity);
     }
   }
 
@@ -76,12 +133,42 @@ public sealed interface PrescriptionRequest {
   }
 
   /** Reverses {@code claimId} and authorizes {@code newClaimId}, or changes nothing. */
-  record Rebill(String prescriptionId, String claimId, String newClaimId, int quantity)
+  record Rebill(
+      String prescriptionId,
+      String claimId,
+      String newClaimId,
+      Quantity exactQuantity,
+      ClaimOptions options)
       implements PrescriptionRequest {
+    public Rebill(String prescriptionId, String claimId, String newClaimId, int quantity) {
+      this(prescriptionId, claimId, newClaimId, Quantity.ofUnits(quantity), ClaimOptions.NONE);
+    }
+
+    /** Throws ArithmeticException if the quantity has a fraction. */
+    public int quantity() {
+      return exactQuantity.toIntExact();
+    }
+
     @Override
     public EncodedRequest encode() {
-      return RequestFormat.encodeRequest(
-          Operation.REBILL, List.of(prescriptionId, claimId, newClaimId, (long) quantity));
+      return RequestFormat.encodeClaim(
+          Operation.REBILL, options, prescriptionId, claimId, newClaimId, exactQuantity);
+    }
+  }
+
+  /** Assigns the prescription to a client. The assigned pharmacy and the registering client may. */
+  record Transfer(String prescriptionId, long toPharmacyId) implements PrescriptionRequest {
+    @Override
+    public EncodedRequest encode() {
+      return RequestFormat.encodeRequest(Operation.TRANSFER, List.of(prescriptionId, toPharmacyId));
+    }
+  }
+
+  /** Lets every pharmacy claim the prescription. Only the registering client may. */
+  record Unassign(String prescriptionId) implements PrescriptionRequest {
+    @Override
+    public EncodedRequest encode() {
+      return RequestFormat.encodeRequest(Operation.UNASSIGN, List.of(prescriptionId));
     }
   }
 

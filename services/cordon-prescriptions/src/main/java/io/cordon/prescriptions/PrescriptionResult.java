@@ -1,6 +1,8 @@
 package io.cordon.prescriptions;
 
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link PrescriptionRequest}. */
 public sealed interface PrescriptionResult {
@@ -23,8 +25,17 @@ public sealed interface PrescriptionResult {
     }
   }
 
-  /** An approval, with the counts as they were when the claim was first approved. */
-  record Approved(int fillNumber, int fillsRemaining) implements PrescriptionResult {
+  /**
+   * An approval, with the counts as they were when the claim's fill was first approved.
+   *
+   * @param quantityRemaining for the completion of a partial fill, what it left of that fill
+   */
+  record Approved(int fillNumber, int fillsRemaining, @Nullable Quantity quantityRemaining)
+      implements PrescriptionResult {
+    public Approved(int fillNumber, int fillsRemaining) {
+      this(fillNumber, fillsRemaining, null);
+    }
+
     @Override
     public Status getStatus() {
       return Status.APPROVED;
@@ -40,6 +51,14 @@ public sealed interface PrescriptionResult {
     @Override
     public Status getStatus() {
       return Status.REVERSED;
+    }
+  }
+
+  /** A transfer, with the pharmacy that was assigned until then. */
+  record Transferred(OptionalLong fromPharmacyId) implements PrescriptionResult {
+    @Override
+    public Status getStatus() {
+      return Status.TRANSFERRED;
     }
   }
 
@@ -59,7 +78,7 @@ public sealed interface PrescriptionResult {
     }
   }
 
-  /** A prescription as it was registered, and its current state. */
+  /** A prescription as it was registered but with its current pharmacy, and its state. */
   record Found(
       PrescriptionRequest.Register terms, long expiresAtMs, int fillsRemaining, boolean cancelled)
       implements PrescriptionResult {
@@ -101,13 +120,36 @@ public sealed interface PrescriptionResult {
   /**
    * One claim in a history.
    *
-   * @param quantity 0 if the claim was reversed before it arrived, and thus never approved
+   * @param exactQuantity 0 if the claim was reversed before it arrived, and thus never approved
    */
   record Claim(
       long pharmacyId,
       String claimId,
-      int quantity,
+      Quantity exactQuantity,
       long approvedAtMs,
       boolean reversed,
-      long reversedAtMs) {}
+      long reversedAtMs,
+      ClaimOptions options) {
+    public Claim(
+        long pharmacyId,
+        String claimId,
+        int quantity,
+        long approvedAtMs,
+        boolean reversed,
+        long reversedAtMs) {
+      this(
+          pharmacyId,
+          claimId,
+          Quantity.ofUnits(quantity),
+          approvedAtMs,
+          reversed,
+          reversedAtMs,
+          ClaimOptions.NONE);
+    }
+
+    /** Throws ArithmeticException if the quantity has a fraction. */
+    public int quantity() {
+      return exactQuantity.toIntExact();
+    }
+  }
 }

@@ -13,6 +13,8 @@ import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
+import io.cordon.prescriptions.PrescriptionRequest.Transfer;
+import io.cordon.prescriptions.PrescriptionRequest.Unassign;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,9 @@ public final class PrescriptionService implements Service {
 
   /** The claims of a prescription that this revision registers are stored next to it. */
   static final int ADJACENT_CLAIMS_REVISION = 4;
+
+  /** Adds decimal quantities, {@link ClaimOptions}, the assigned pharmacy and its transfer. */
+  public static final int CLAIM_OPTIONS_REVISION = 4;
 
   /** How long a prescription and its claims are kept after the prescription expires. */
   public static final String RETENTION_SETTING = "record_retention_ms";
@@ -134,7 +139,7 @@ public final class PrescriptionService implements Service {
 
   private static boolean isPermitted(ServiceContext context, PrescriptionRequest request) {
     return switch (request) {
-      case Register _, Cancel _, Reinstate _ -> context.hasRole(REGISTER_ROLE);
+      case Register _, Cancel _, Reinstate _, Unassign _ -> context.hasRole(REGISTER_ROLE);
       case Reverse reversal
           when reversal.pharmacyId().orElse(context.getCallerId()) != context.getCallerId() ->
           context.hasRole(REGISTER_ROLE);
@@ -143,7 +148,7 @@ public final class PrescriptionService implements Service {
           context.hasRole(REGISTER_ROLE)
               || context.hasRole(DISPENSE_ROLE)
               || context.hasRole(AUDIT_ROLE);
-      case Get _ -> context.hasRole(REGISTER_ROLE) || context.hasRole(DISPENSE_ROLE);
+      case Get _, Transfer _ -> context.hasRole(REGISTER_ROLE) || context.hasRole(DISPENSE_ROLE);
     };
   }
 

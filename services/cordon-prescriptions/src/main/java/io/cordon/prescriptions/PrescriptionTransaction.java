@@ -1,5 +1,7 @@
 package io.cordon.prescriptions;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cordon.api.ServiceContext;
 import io.cordon.prescriptions.PrescriptionRequest.Authorize;
 import io.cordon.prescriptions.PrescriptionRequest.Cancel;
@@ -9,14 +11,17 @@ import io.cordon.prescriptions.PrescriptionRequest.Rebill;
 import io.cordon.prescriptions.PrescriptionRequest.Register;
 import io.cordon.prescriptions.PrescriptionRequest.Reinstate;
 import io.cordon.prescriptions.PrescriptionRequest.Reverse;
+import io.cordon.prescriptions.PrescriptionRequest.Transfer;
+import io.cordon.prescriptions.PrescriptionRequest.Unassign;
 import io.cordon.prescriptions.PrescriptionResult.AlreadyCancelled;
-import io.cordon.prescriptions.PrescriptionResult.Approved;
 import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
 import io.cordon.prescriptions.PrescriptionResult.Reversed;
 import io.cordon.prescriptions.PrescriptionResult.StatusOnly;
+import io.cordon.prescriptions.PrescriptionResult.Transferred;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +57,21 @@ final class PrescriptionTransaction {
     PrescriptionResult result =
         switch (request) {
           case Register _ -> new StatusOnly(Status.ALREADY_EXISTS);
-          case Authorize claim -> authorizeClaim(record, claim.claimId(), claim.quantity());
+          case Authorize claim ->
+              authorizeClaim(record, claim.claimId(), claim.exactQuantity(), claim.options());
           case Reverse reversal -> executeReversal(record, reversal);
           case Rebill rebill -> rebillClaim(record, rebill);
           case Cancel _ -> cancelPrescription(record);
           case Reinstate _ -> new StatusOnly(setCancelled(record, false));
           case History query -> history.readPage(record, query.page());
-          case Get _ -> record.describePrescription();
+          case Transfer transfer ->
+              assignPharmacy(record, OptionalLong.of(transfer.toPharmacyId()));
+          case Unassign _ -> assignPharmacy(record, OptionalLong.empty());
+          case Get _ ->
+              record.isAssignedToAnother(context.getCallerId())
+                      && record.registrantId != context.getCallerId()
+                  ? new StatusOnly(Status.WRONG_PHARMACY)
+                  : record.describePrescription();
         };
     Status status = result.getStatus();
     if (!changedClaims.isEmpty() && (status == Status.APPROVED || status == Status.REVERSED)) {
@@ -98,66 +111,129 @@ final class PrescriptionTransaction {
     return cancelled ? Status.CANCELLED : Status.REINSTATED;
   }
 
+  /** A transfer to the same pharmacy is a change too, so that an undo can respect it. */
+  private PrescriptionResult assignPharmacy(PrescriptionRecord record, OptionalLong pharmacyId) {
+    Register terms = record.terms;
+    boolean isAssignedCaller =
+        terms.assignedPharmacyId().equals(OptionalLong.of(context.getCallerId()));
+    if (record.registrantId != context.getCallerId()
+        && !(isAssignedCaller && pharmacyId.isPresent())) {
+      return new StatusOnly(Status.FORBIDDEN);
+    }
+    record.terms =
+        terms.withOptions(terms.exactQuantityPerFill(), pharmacyId, terms.allowsOverride());
+    storeChanges(record);
+    return new Transferred(terms.assignedPharmacyId());
+  }
+
   private PrescriptionResult authorizeClaim(
-      PrescriptionRecord record, String claimId, int quantity) {
+      PrescriptionRecord record, String claimId, Quantity quantity, ClaimOptions options) {
     ClaimKey key = new ClaimKey(context.getCallerId(), claimId);
     ClaimRecord claim = loadClaim(record, key);
-    if (claim == null) {
-      Status denial = findDenial(record, quantity);
-      if (denial == Status.REFILL_TOO_SOON && revision >= PrescriptionService.UNDO_REVISION) {
-        return new RefillTooSoon(record.nextFillAtMs);
-      } else if (denial != null) {
-        return new StatusOnly(denial);
+    if (claim != null) {
+      if (claim.isReversed()) {
+        return new StatusOnly(Status.CLAIM_REVERSED);
       }
-      record.claimCount++;
-      record.usedFillCount++;
-      record.latestClaimSequence = record.claimCount;
-      record.nextFillAtMs =
-          addSaturating(context.getLogTimeMs(), record.terms.minRefillIntervalMs());
-      claim = createClaim(record, key, quantity, context.getLogTimeMs());
-      changedClaims.put(key, claim);
-    } else if (claim.isReversed()) {
-      return new StatusOnly(Status.CLAIM_REVERSED);
-    } else if (revision > 0 && hasOtherQuantity(record, claim, quantity)) {
-      return new StatusOnly(Status.CLAIM_CONFLICT);
+      return revision > 0 && hasOtherFields(record, claim, quantity, options)
+          ? new StatusOnly(Status.CLAIM_CONFLICT)
+          : claim.describeApproval(record.terms);
+    } else if (record.isAssignedToAnother(context.getCallerId())) {
+      return new StatusOnly(Status.WRONG_PHARMACY);
+    } else if (record.cancelled) {
+      return new StatusOnly(Status.CANCELLED);
+    } else if (context.getLogTimeMs() >= record.expiresAtMs) {
+      return new StatusOnly(Status.EXPIRED);
     }
-    return new Approved(claim.fillNumber(), record.terms.fills() - claim.fillNumber());
+    return options.partialClaimId() instanceof String partialClaimId
+        ? completeFill(
+            record, key, new ClaimKey(key.pharmacyId(), partialClaimId), quantity, options)
+        : startFill(record, key, quantity, options);
+  }
+
+  private PrescriptionResult startFill(
+      PrescriptionRecord record, ClaimKey key, Quantity quantity, ClaimOptions options) {
+    boolean asksForOverride = options.overrideReason() != null;
+    boolean overrides = asksForOverride && record.terms.allowsOverride();
+    long nowMs = context.getLogTimeMs();
+    if (quantity.thousandths() > record.terms.exactQuantityPerFill().thousandths()) {
+      return new StatusOnly(Status.QUANTITY_EXCEEDED);
+    } else if (record.usedFillCount >= record.terms.fills()) {
+      return new StatusOnly(Status.NO_FILLS_LEFT);
+    } else if (nowMs < (overrides ? record.overriddenNextFillAtMs : record.nextFillAtMs)) {
+      if (asksForOverride) {
+        return new StatusOnly(Status.OVERRIDE_DENIED);
+      }
+      return revision >= PrescriptionService.UNDO_REVISION
+          ? new RefillTooSoon(record.nextFillAtMs)
+          : new StatusOnly(Status.REFILL_TOO_SOON);
+    } else if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
+      return new StatusOnly(Status.CLAIM_LIMIT_REACHED);
+    }
+    record.claimCount++;
+    record.usedFillCount++;
+    record.overriddenClaimSequence = overrides ? record.latestClaimSequence : 0;
+    record.overriddenNextFillAtMs = overrides ? record.nextFillAtMs : 0;
+    record.latestClaimSequence = record.claimCount;
+    record.nextFillAtMs = addSaturating(nowMs, record.terms.minRefillIntervalMs());
+    ClaimRecord claim = createClaim(record, key, quantity, options, nowMs);
+    changedClaims.put(key, claim);
+    return claim.describeApproval(record.terms);
+  }
+
+  /** A completion takes no fill, and neither waits for nor starts a refill interval. */
+  private PrescriptionResult completeFill(
+      PrescriptionRecord record,
+      ClaimKey key,
+      ClaimKey partialKey,
+      Quantity quantity,
+      ClaimOptions options) {
+    ClaimRecord partial = loadClaim(record, partialKey);
+    if (partial == null
+        || partial.isReversed()
+        || partial.details() == null
+        || partial.findPartialClaimId() != null) {
+      return new StatusOnly(Status.NO_PARTIAL_FILL);
+    } else if (partial.getFillThousandths() + quantity.thousandths()
+        > record.terms.exactQuantityPerFill().thousandths()) {
+      return new StatusOnly(Status.QUANTITY_EXCEEDED);
+    } else if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
+      return new StatusOnly(Status.CLAIM_LIMIT_REACHED);
+    }
+    record.claimCount++;
+    ClaimRecord claim =
+        new ClaimRecord(
+            record.claimCount,
+            partial.fillNumber(),
+            createClaim(record, key, quantity, options, context.getLogTimeMs()).details(),
+            partial.getFillThousandths());
+    changedClaims.put(key, claim);
+    changedClaims.put(partialKey, partial.addCompletedThousandths(quantity.thousandths()));
+    return claim.describeApproval(record.terms);
   }
 
   /** Revision 0 did not store the quantity, of which only the upper limit is then known. */
-  private static boolean hasOtherQuantity(
-      PrescriptionRecord record, ClaimRecord claim, int quantity) {
+  private static boolean hasOtherFields(
+      PrescriptionRecord record, ClaimRecord claim, Quantity quantity, ClaimOptions options) {
     return claim.details() instanceof ClaimRecord.Details details
-        ? quantity != details.quantity()
-        : quantity > record.terms.quantityPerFill();
+        ? !quantity.equals(details.quantity()) || !options.equals(details.options())
+        : quantity.thousandths() > record.terms.exactQuantityPerFill().thousandths()
+            || !options.isEmpty();
   }
 
   private ClaimRecord createClaim(
-      PrescriptionRecord record, ClaimKey key, int quantity, long approvedAtMs) {
+      PrescriptionRecord record,
+      ClaimKey key,
+      Quantity quantity,
+      ClaimOptions options,
+      long approvedAtMs) {
     return new ClaimRecord(
         record.claimCount,
         record.usedFillCount,
         revision == 0
             ? null
-            : new ClaimRecord.Details(quantity, approvedAtMs, 0, history.appendClaim(record, key)));
-  }
-
-  private @Nullable Status findDenial(PrescriptionRecord record, int quantity) {
-    long nowMs = context.getLogTimeMs();
-    if (record.cancelled) {
-      return Status.CANCELLED;
-    } else if (nowMs >= record.expiresAtMs) {
-      return Status.EXPIRED;
-    } else if (quantity > record.terms.quantityPerFill()) {
-      return Status.QUANTITY_EXCEEDED;
-    } else if (record.usedFillCount >= record.terms.fills()) {
-      return Status.NO_FILLS_LEFT;
-    } else if (nowMs < record.nextFillAtMs) {
-      return Status.REFILL_TOO_SOON;
-    } else if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
-      return Status.CLAIM_LIMIT_REACHED;
-    }
-    return null;
+            : new ClaimRecord.Details(
+                quantity, approvedAtMs, 0, history.appendClaim(record, key), options),
+        /* otherThousandths= */ 0);
   }
 
   private PrescriptionResult executeReversal(PrescriptionRecord record, Reverse reversal) {
@@ -180,24 +256,41 @@ final class PrescriptionTransaction {
         return Status.CLAIM_LIMIT_REACHED;
       }
       record.claimCount++;
-      claim = createClaim(record, key, 0, 0);
+      claim = createClaim(record, key, Quantity.ZERO, ClaimOptions.NONE, /* approvedAtMs= */ 0);
     } else if (claim.isReversed()) {
       return Status.REVERSED;
+    } else if (claim.findPartialClaimId() instanceof String partialClaimId) {
+      ClaimKey partialKey = new ClaimKey(key.pharmacyId(), partialClaimId);
+      changedClaims.put(
+          partialKey,
+          requireNonNull(loadClaim(record, partialKey))
+              .addCompletedThousandths(-requireNonNull(claim.details()).quantity().thousandths()));
+    } else if (claim.otherThousandths() > 0) {
+      return Status.COMPLETION_EXISTS;
     } else {
-      record.usedFillCount--;
-      if (claim.sequence() == record.latestClaimSequence) {
-        record.latestClaimSequence = 0;
-        record.nextFillAtMs = 0;
-      }
+      releaseFill(record, claim.sequence());
     }
     changedClaims.put(key, claim.withReversal(context.getLogTimeMs()));
     return Status.REVERSED;
   }
 
+  /** The interval that a reversed claim had overridden applies again. */
+  private static void releaseFill(PrescriptionRecord record, int sequence) {
+    record.usedFillCount--;
+    if (sequence == record.latestClaimSequence) {
+      record.latestClaimSequence = record.overriddenClaimSequence;
+      record.nextFillAtMs = record.overriddenNextFillAtMs;
+    } else if (sequence != record.overriddenClaimSequence) {
+      return;
+    }
+    record.overriddenClaimSequence = 0;
+    record.overriddenNextFillAtMs = 0;
+  }
+
   private PrescriptionResult rebillClaim(PrescriptionRecord record, Rebill rebill) {
     Status reversal = reverseClaim(record, new ClaimKey(context.getCallerId(), rebill.claimId()));
     return reversal == Status.REVERSED
-        ? authorizeClaim(record, rebill.newClaimId(), rebill.quantity())
+        ? authorizeClaim(record, rebill.newClaimId(), rebill.exactQuantity(), rebill.options())
         : new StatusOnly(reversal);
   }
 
@@ -206,6 +299,9 @@ final class PrescriptionTransaction {
    * revision.
    */
   private @Nullable ClaimRecord loadClaim(PrescriptionRecord record, ClaimKey key) {
+    if (changedClaims.get(key) instanceof ClaimRecord changed) {
+      return changed;
+    }
     return context
         .get(record.createClaimKey(key))
         .map(ClaimRecord::decodeClaim)

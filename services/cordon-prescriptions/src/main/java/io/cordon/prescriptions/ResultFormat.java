@@ -9,11 +9,15 @@ import io.cordon.prescriptions.PrescriptionResult.InvalidArgument;
 import io.cordon.prescriptions.PrescriptionResult.RefillTooSoon;
 import io.cordon.prescriptions.PrescriptionResult.Reversed;
 import io.cordon.prescriptions.PrescriptionResult.StatusOnly;
+import io.cordon.prescriptions.PrescriptionResult.Transferred;
 import io.cordon.prescriptions.PrescriptionResult.UnknownField;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The result payload: version, status, then that status's fields. */
+/**
+ * The result payload: version, status, then that status's fields. What revision 4 adds comes last,
+ * and only if it is used.
+ */
 final class ResultFormat {
   /** Takes the position of the prescription id, which is never empty, in a FOUND result. */
   private static final String HISTORY_MARKER = "";
@@ -24,8 +28,13 @@ final class ResultFormat {
     BinaryWriter writer = BinaryWriter.createVersioned().writeEnum(result.getStatus());
     switch (result) {
       case StatusOnly _ -> {}
-      case Approved approved ->
-          writer.writeLong(approved.fillNumber()).writeLong(approved.fillsRemaining());
+      case Approved approved -> {
+        writer.writeLong(approved.fillNumber()).writeLong(approved.fillsRemaining());
+        if (approved.quantityRemaining() instanceof Quantity remaining) {
+          writer.writeLong(remaining.thousandths());
+        }
+      }
+      case Transferred transfer -> writer.writeOptionalId(transfer.fromPharmacyId());
       case AlreadyCancelled _ -> writer.writeBoolean(true);
       case Reversed reversed -> writer.writeBoolean(reversed.fillReleased());
       case RefillTooSoon denial -> writer.writeLong(denial.nextFillAtMs());
@@ -39,6 +48,9 @@ final class ResultFormat {
             .writeLong(found.expiresAtMs())
             .writeLong(found.fillsRemaining())
             .writeBoolean(found.cancelled());
+        if (PrescriptionRecord.hasOptions(found.terms())) {
+          PrescriptionRecord.writeOptions(writer, found.terms());
+        }
       }
     }
     return writer.toByteArray();
@@ -49,7 +61,12 @@ final class ResultFormat {
     Status status = reader.readEnum(Status.values());
     PrescriptionResult result =
         switch (status) {
-          case APPROVED -> new Approved(reader.readInt(), reader.readInt());
+          case APPROVED ->
+              new Approved(
+                  reader.readInt(),
+                  reader.readInt(),
+                  reader.isAtEnd() ? null : new Quantity(reader.readLong()));
+          case TRANSFERRED -> new Transferred(reader.readOptionalId());
           case INVALID_ARGUMENT -> readInvalidField(reader.readEnum(Field.values()), reader);
           case REVERSED ->
               reader.isAtEnd() ? new StatusOnly(status) : new Reversed(reader.readBoolean());
@@ -74,13 +91,18 @@ final class ResultFormat {
 
   private static PrescriptionResult readFound(BinaryReader reader) {
     String id = reader.readString();
-    return id.equals(HISTORY_MARKER)
-        ? readHistory(reader)
-        : new Found(
-            PrescriptionRecord.readTerms(reader, id),
-            reader.readLong(),
-            reader.readInt(),
-            reader.readBoolean());
+    if (id.equals(HISTORY_MARKER)) {
+      return readHistory(reader);
+    }
+    PrescriptionRequest.Register terms = PrescriptionRecord.readTerms(reader, id);
+    long expiresAtMs = reader.readLong();
+    int fillsRemaining = reader.readInt();
+    boolean cancelled = reader.readBoolean();
+    return new Found(
+        reader.isAtEnd() ? terms : PrescriptionRecord.readOptions(reader, terms),
+        expiresAtMs,
+        fillsRemaining,
+        cancelled);
   }
 
   private static void writeHistory(BinaryWriter writer, HistoryPage page) {
@@ -89,12 +111,19 @@ final class ResultFormat {
       writer
           .writeLong(claim.pharmacyId())
           .writeString(claim.claimId())
-          .writeLong(claim.quantity())
+          .writeLong(claim.exactQuantity().getCeiling())
           .writeLong(claim.approvedAtMs())
           .writeBoolean(claim.reversed())
           .writeLong(claim.reversedAtMs());
     }
     writer.writeLong(page.pageCount()).writeLong(page.unlistedClaimCount());
+    boolean hasOptions = false;
+    for (Claim claim : page.claims()) {
+      hasOptions |= !claim.exactQuantity().isWhole() || !claim.options().isEmpty();
+    }
+    for (Claim claim : hasOptions ? page.claims() : List.<Claim>of()) {
+      claim.options().writeOptions(writer.writeLong(claim.exactQuantity().getDeficit()));
+    }
   }
 
   private static HistoryPage readHistory(BinaryReader reader) {
@@ -109,6 +138,20 @@ final class ResultFormat {
               reader.readBoolean(),
               reader.readLong()));
     }
-    return new HistoryPage(List.copyOf(claims), reader.readInt(), reader.readInt());
+    int pageCount = reader.readInt();
+    int unlistedClaimCount = reader.readInt();
+    if (!reader.isAtEnd()) {
+      claims.replaceAll(
+          claim ->
+              new Claim(
+                  claim.pharmacyId(),
+                  claim.claimId(),
+                  claim.exactQuantity().addThousandths(-reader.readDeficit()),
+                  claim.approvedAtMs(),
+                  claim.reversed(),
+                  claim.reversedAtMs(),
+                  ClaimOptions.readOptions(reader)));
+    }
+    return new HistoryPage(List.copyOf(claims), pageCount, unlistedClaimCount);
   }
 }

@@ -1,7 +1,10 @@
 package io.cordon.simulator;
 
+import io.cordon.prescriptions.ClaimOptions;
 import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.prescriptions.Quantity;
 import io.cordon.simulator.faults.RandomChoices;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -12,12 +15,46 @@ final class RequestGenerator {
 
   private final RandomGenerator random;
   private int prescriptionCount;
+  private int requestCount;
 
   RequestGenerator(RandomGenerator random) {
     this.random = random;
   }
 
+  /** Every fourth request gets options, which take no random numbers. */
   PrescriptionRequest drawRequest() {
+    PrescriptionRequest request = drawPlainRequest();
+    return ++requestCount % 4 == 0 ? addOptions(request, requestCount / 4) : request;
+  }
+
+  private static PrescriptionRequest addOptions(PrescriptionRequest request, int variant) {
+    String id = request.prescriptionId();
+    return switch (request) {
+      case PrescriptionRequest.Register terms ->
+          new PrescriptionRequest.Register(
+              id,
+              terms.patientId(),
+              terms.drugCode(),
+              new Quantity(30_500),
+              terms.fills(),
+              terms.minRefillIntervalMs(),
+              terms.validForMs(),
+              OptionalLong.empty(),
+              /* allowsOverride= */ true);
+      case PrescriptionRequest.Authorize claim ->
+          new PrescriptionRequest.Authorize(
+              id,
+              claim.claimId(),
+              new Quantity(claim.exactQuantity().thousandths() / 4),
+              variant % 2 == 0
+                  ? ClaimOptions.NONE.withPartialClaimId("C-" + variant / 2 % CLAIM_COUNT)
+                  : ClaimOptions.NONE.withDaysSupply(30).withOverrideReason("vacation"));
+      case PrescriptionRequest.Cancel _ -> new PrescriptionRequest.Transfer(id, variant % 2);
+      default -> request;
+    };
+  }
+
+  private PrescriptionRequest drawPlainRequest() {
     if (prescriptionCount == 0 || random.nextInt(6) == 0) {
       return new PrescriptionRequest.Register(
           formatId(prescriptionCount++),

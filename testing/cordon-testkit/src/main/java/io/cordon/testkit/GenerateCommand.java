@@ -54,6 +54,13 @@ final class GenerateCommand implements Callable<Integer> {
           "The share of requests in which a registering client cancels, reinstates or reverses. Default: 0.")
   int undoPercent;
 
+  @Option(
+      names = "--options-percent",
+      paramLabel = "N",
+      description =
+          "The share of requests that are partial fills, completions, overrides or transfers. Default: 0.")
+  int optionsPercent;
+
   @Mixin DirectoryOptions outputDirectory;
 
   @Mixin OutputOptions output;
@@ -67,6 +74,7 @@ final class GenerateCommand implements Callable<Integer> {
             : new TraceGenerator(
                 new TraceGenerator.Settings(rate, seconds, pharmacyCount, prescriptionCount, seed));
     generator.setUndoPercent(undoPercent);
+    generator.setOptionsPercent(optionsPercent);
     generator.setRampSeconds(rampSeconds);
     Path file = Files.createDirectories(outputDirectory.path).resolve("trace.jsonl");
     output.printWrittenFile(file, generator.writeTrace(file));

@@ -5,16 +5,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ServiceEntries.HashedEntry;
 import io.cordon.gateway.Json;
+import io.cordon.protocol.ClientRoles;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.OperatorPolicy;
-import io.cordon.protocol.proto.Role;
 import io.cordon.setup.CertifiedKeys;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -31,7 +29,7 @@ public final class ExportFormat {
   public static ObjectNode formatClient(Client client) {
     ObjectNode json = Json.createObject().put("id", client.getId()).put("name", client.getName());
     ArrayNode roles = json.putArray("roles");
-    client.getRolesList().forEach(role -> roles.add(formatRole(role)));
+    ClientRoles.listNames(client).forEach(roles::add);
     return json.put("revoked", client.getRevoked())
         .put("rate_limit", client.getRateLimit())
         .put("public_key", Base64.getEncoder().encodeToString(client.getPublicKey().toByteArray()));
@@ -47,11 +45,7 @@ public final class ExportFormat {
             .setRateLimit(removeField(line, "rate_limit", Integer.class))
             .setPublicKey(ByteString.copyFrom(removeBytes(line, "public_key")));
     for (Object name : removeField(line, "roles", List.class)) {
-      client.addRoles(
-          Arrays.stream(Role.values())
-              .filter(role -> role != Role.UNRECOGNIZED && formatRole(role).equals(name))
-              .findFirst()
-              .orElseThrow(() -> new IllegalArgumentException("role '" + name + "' is unknown")));
+      ClientRoles.addRole(client, String.valueOf(name));
     }
     return client.build();
   }
@@ -114,9 +108,5 @@ public final class ExportFormat {
 
   static byte[] removeBytes(Map<String, Object> line, String name) {
     return Base64.getDecoder().decode(removeField(line, name, String.class));
-  }
-
-  private static String formatRole(Role role) {
-    return role.name().replace("ROLE_", "").toLowerCase(Locale.ROOT);
   }
 }

@@ -1,7 +1,9 @@
 package io.cordon.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cordon.gateway.ApiDescription;
 import io.cordon.gateway.Json;
+import io.cordon.manager.ServiceJar;
 import io.cordon.operations.service.DeterminismCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +48,8 @@ final class ServiceCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       DeterminismCheck check = new DeterminismCheck(jarFile, requestsFile, settings);
+      ServiceJar jar = ServiceJar.readJar(jarFile);
+      jar.findCodec(jar.getService().getName()).ifPresent(ApiDescription::buildDocument);
       List<String> differences = check.listDifferences();
       List<String> failures = check.listFailures();
       List<String> lines = new ArrayList<>();

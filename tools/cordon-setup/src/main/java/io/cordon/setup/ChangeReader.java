@@ -63,7 +63,12 @@ public final class ChangeReader {
   private ChangeReader(CurrentState current, @Nullable ClientKeyDirectory keyDirectory) {
     this.current = current;
     membership = new MembershipActions(current.roster(), change);
-    clients = new ClientActionReader(current.clients().values(), keyDirectory, change);
+    clients =
+        new ClientActionReader(
+            current.clients().values(),
+            current.globalState().getService().getRolesList(),
+            keyDirectory,
+            change);
     operators = current.globalState().getOperators();
     readersByName.put("add_domain", membership::addDomain);
     readersByName.put("remove_domain", membership::removeDomain);
@@ -279,5 +284,6 @@ public final class ChangeReader {
               .formatted(version.getName(), active.getName()));
     }
     change.addActionsBuilder().setSetService(version);
+    clients.setDeclaredRoles(version.getRolesList());
   }
 }

@@ -29,10 +29,14 @@ final class ClientActionReader {
   private final Map<String, RotateClientKey.Builder> rotationsByName = new HashMap<>();
   private final Set<ByteString> usedKeys = new HashSet<>();
 
+  private List<String> declaredRoles;
+
   ClientActionReader(
       Collection<Client> clients,
+      List<String> declaredRoles,
       @Nullable ClientKeyDirectory keyDirectory,
       OperatorChange.Builder change) {
+    this.declaredRoles = declaredRoles;
     this.change = change;
     this.keyDirectory = keyDirectory;
     clients.forEach(this::indexClient);
@@ -106,6 +110,10 @@ final class ClientActionReader {
             entry.getInteger("overlap_seconds", 0, Integer.MAX_VALUE, DEFAULT_OVERLAP_SECONDS));
   }
 
+  void setDeclaredRoles(List<String> roles) {
+    declaredRoles = roles;
+  }
+
   void revokeClient(SpecValue entry) throws InvalidFileException {
     appendClient(clearPreviousKey(findClient(entry).toBuilder()).setRevoked(true).build());
   }
@@ -147,11 +155,14 @@ final class ClientActionReader {
     return publicKey;
   }
 
-  private static Client.Builder readSettings(SpecValue entry, Client previous)
+  /** A role must be declared by the active service, or by one that an earlier action sets. */
+  private Client.Builder readSettings(SpecValue entry, Client previous)
       throws InvalidFileException {
+    Client roles = SpecReader.readRoles(entry, previous, declaredRoles);
     return previous.toBuilder()
         .clearRoles()
-        .addAllRoles(SpecReader.readRoles(entry, previous.getRolesList()))
+        .clearServiceRoles()
+        .mergeFrom(roles)
         .setRateLimit(
             entry.getInteger("rate_limit", 0, Integer.MAX_VALUE, previous.getRateLimit()));
   }

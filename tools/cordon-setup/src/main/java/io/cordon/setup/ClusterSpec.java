@@ -36,7 +36,16 @@ public final class ClusterSpec {
 
   /** One client. Its public key is null if {@code init} generates the key. */
   public record ClientSpec(
-      String name, List<Role> roles, int rateLimit, @Nullable ByteString publicKey) {}
+      String name,
+      List<Role> roles,
+      List<String> serviceRoles,
+      int rateLimit,
+      @Nullable ByteString publicKey) {
+    public ClientSpec(
+        String name, List<Role> roles, int rateLimit, @Nullable ByteString publicKey) {
+      this(name, roles, List.of(), rateLimit, publicKey);
+    }
+  }
 
   public static final String DEFAULT_SERVICE_NAME = "prescriptions";
 
@@ -131,7 +140,11 @@ public final class ClusterSpec {
     spec.objectCount = objectCount;
     spec.replicaCounts = List.copyOf(replicaCounts);
     spec.addLoopbackHosts(domainCount, hostsPerDomain, DEFAULT_PORT);
-    spec.addClients("client", clientCount, List.of(Role.ROLE_REGISTER, Role.ROLE_DISPENSE), 0);
+    spec.addClients(
+        "client",
+        clientCount,
+        Client.newBuilder().addRoles(Role.ROLE_REGISTER).addRoles(Role.ROLE_DISPENSE).build(),
+        0);
     spec.parameters = computeLoopbackParameters(domainCount, hostsPerDomain);
     spec.generatesResponder = true;
     return spec;
@@ -213,7 +226,13 @@ public final class ClusterSpec {
   /** Sets the requests per second that one host accepts from each client. */
   public ClusterSpec setClientRateLimit(int rateLimit) {
     clients.replaceAll(
-        client -> new ClientSpec(client.name(), client.roles(), rateLimit, client.publicKey()));
+        client ->
+            new ClientSpec(
+                client.name(),
+                client.roles(),
+                client.serviceRoles(),
+                rateLimit,
+                client.publicKey()));
     return this;
   }
 
@@ -313,10 +332,16 @@ public final class ClusterSpec {
     setLoopbackPorts(basePort);
   }
 
-  void addClients(String namePrefix, int count, List<Role> roles, int rateLimit) {
+  void addClients(String namePrefix, int count, Client template, int rateLimit) {
     checkCount("client count", count, GenesisBuilder.MAX_CLIENTS - clients.size());
     for (int i = 0; i < count; i++) {
-      clients.add(new ClientSpec("%s-%04d".formatted(namePrefix, i), roles, rateLimit, null));
+      clients.add(
+          new ClientSpec(
+              "%s-%04d".formatted(namePrefix, i),
+              template.getRolesList(),
+              template.getServiceRolesList(),
+              rateLimit,
+              null));
     }
   }
 

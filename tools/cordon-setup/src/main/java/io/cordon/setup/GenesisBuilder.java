@@ -279,6 +279,7 @@ public final class GenesisBuilder {
               .setName(client.name())
               .setPublicKey(getOrGenerateKey(client.publicKey()))
               .addAllRoles(client.roles())
+              .addAllServiceRoles(client.serviceRoles())
               .setRateLimit(client.rateLimit())
               .build());
     }

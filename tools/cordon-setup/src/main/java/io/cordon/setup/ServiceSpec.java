@@ -7,6 +7,7 @@ import io.cordon.execution.ClassPathServiceResolver;
 import io.cordon.execution.ExpiryHorizon;
 import io.cordon.manager.ServiceJar;
 import io.cordon.manager.serviceprocess.Jdk;
+import io.cordon.protocol.ClientRoles;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
@@ -17,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +93,9 @@ public record ServiceSpec(ServiceVersion version, @Nullable ServiceJar jar) {
     ServiceVersion.Builder current = version.toBuilder();
     if (jar != null) {
       current.setContainmentVersion(ServiceJar.CONTAINMENT_VERSION);
+      Set<String> roles = new TreeSet<>(jar.getService().getRoles());
+      ClientRoles.listBuiltInNames().forEach(roles::remove);
+      current.clearRoles().addAllRoles(roles);
       if (version.getJdkDigestsCount() == 0) {
         current.addJdkDigests(computeInstalledJdkDigest());
       }

@@ -2,21 +2,24 @@ package io.cordon.setup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.cordon.protocol.ClientRoles;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Quorums;
 import io.cordon.protocol.files.InvalidFileException;
 import io.cordon.protocol.proto.DelegateKeys;
+import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads {@code cluster.yaml} and its host inventory. Errors name the file, line and cause. */
 public final class SpecReader {
@@ -67,13 +70,13 @@ public final class SpecReader {
     try {
       reader.readObjects();
       reader.readDomains();
-      reader.readClients();
-      reader.readOperators();
       reader.spec.responders = readDelegateKeys(reader.root.getItems("responders"));
       reader.spec.registrars = readDelegateKeys(reader.root.getItems("registrars"));
       if (readsService) {
         reader.readService();
       }
+      reader.readClients(readsService ? reader.spec.service.version().getRolesList() : null);
+      reader.readOperators();
       reader.readParameters();
     } catch (IllegalArgumentException e) {
       throw new InvalidFileException(file, String.valueOf(e.getMessage()));
@@ -198,26 +201,31 @@ public final class SpecReader {
         host.findPublicKey());
   }
 
-  private void readClients() throws InvalidFileException {
-    List<Role> defaultRoles = List.of(Role.ROLE_DISPENSE);
+  private void readClients(@Nullable List<String> declaredRoles) throws InvalidFileException {
+    Client defaults = Client.newBuilder().addRoles(Role.ROLE_DISPENSE).build();
     for (SpecValue client : root.getItems("clients")) {
       if (client.isScalar()) {
         spec.addClients(
             "client",
             client.getInteger(1, GenesisBuilder.MAX_CLIENTS, ", or a mapping such as {name: shop}"),
-            defaultRoles,
+            defaults,
             0);
         continue;
       }
       client.checkKeys(List.of("name", "count", "roles", "rate_limit", "public_key"));
       String name = client.getField("name").getIdentifier();
       checkUnique(client, "client " + name);
-      List<Role> roles = readRoles(client, defaultRoles);
+      Client roles = readRoles(client, defaults, declaredRoles);
       int rateLimit = client.getInteger("rate_limit", 1, Integer.MAX_VALUE, 0);
       int count = client.getInteger("count", 1, GenesisBuilder.MAX_CLIENTS, 0);
       if (count == 0) {
         spec.clients.add(
-            new ClusterSpec.ClientSpec(name, roles, rateLimit, client.findPublicKey()));
+            new ClusterSpec.ClientSpec(
+                name,
+                roles.getRolesList(),
+                roles.getServiceRolesList(),
+                rateLimit,
+                client.findPublicKey()));
       } else if (client.findPublicKey() == null) {
         spec.addClients(name, count, roles, rateLimit);
       } else {
@@ -226,31 +234,38 @@ public final class SpecReader {
     }
   }
 
-  static List<Role> readRoles(SpecValue client, List<Role> defaultRoles)
+  /**
+   * Returns a client that has only the roles of {@code client}, or those of {@code defaults}.
+   *
+   * @param declaredRoles null if the service is unknown
+   */
+  static Client readRoles(SpecValue client, Client defaults, @Nullable List<String> declaredRoles)
       throws InvalidFileException {
-    Set<Role> roles = new TreeSet<>();
+    List<String> knownNames = new ArrayList<>(ClientRoles.listBuiltInNames());
+    knownNames.addAll(declaredRoles == null ? List.of() : declaredRoles);
+    Set<String> names = new HashSet<>();
     for (SpecValue role : client.getItems("roles")) {
       // A CSV cell lists all roles in one value.
-      for (String name : role.getText().split("[\\s,;|]+", -1)) {
-        roles.add(readRole(SpecValue.createScalar(role.file(), role.line(), role.name(), name)));
+      for (String text : role.getText().split("[\\s,;|]+", -1)) {
+        String name = text.toLowerCase(Locale.ROOT);
+        if (!knownNames.contains(name)
+            && (declaredRoles != null || !ClientRoles.isServiceRoleName(name))) {
+          throw role.createError(
+              "role is '%s', expected %s or %s"
+                  .formatted(
+                      text,
+                      String.join(", ", knownNames.subList(0, knownNames.size() - 1)),
+                      knownNames.getLast()));
+        }
+        names.add(name);
       }
     }
-    return client.findField("roles") == null ? defaultRoles : List.copyOf(roles);
-  }
-
-  private static Role readRole(SpecValue role) throws InvalidFileException {
-    return switch (role.getText().toLowerCase(Locale.ROOT)) {
-      case "register" -> Role.ROLE_REGISTER;
-      case "dispense" -> Role.ROLE_DISPENSE;
-      case "audit" -> Role.ROLE_AUDIT;
-      case "backup" -> Role.ROLE_BACKUP;
-      case "changefeed" -> Role.ROLE_CHANGEFEED;
-      default ->
-          throw role.createError(
-              "role is '"
-                  + role.getText()
-                  + "', expected register, dispense, audit, backup or changefeed");
-    };
+    Client.Builder roles = Client.newBuilder();
+    (client.findField("roles") == null
+            ? ClientRoles.listNames(defaults)
+            : knownNames.stream().filter(names::contains).toList())
+        .forEach(name -> ClientRoles.addRole(roles, name));
+    return roles.build();
   }
 
   private void readOperators() throws InvalidFileException {

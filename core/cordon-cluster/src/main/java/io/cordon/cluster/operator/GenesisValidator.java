@@ -3,6 +3,7 @@ package io.cordon.cluster.operator;
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.Placement;
 import io.cordon.protocol.Delegates;
+import io.cordon.protocol.ClientRoles;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadLimits;
@@ -153,6 +154,8 @@ public final class GenesisValidator {
     for (ByteString digest : service.getJdkDigestsList()) {
       checkRange("service jdk_digests length", digest.size(), 32, 32);
     }
+    ClientRoles.checkServiceRoles(
+        "the service", service.getRolesList(), ClientRoles.MAX_DECLARED_ROLES);
     Set<String> names = new HashSet<>();
     for (ServiceSetting setting : service.getSettingsList()) {
       if (!names.add(setting.getName())) {
@@ -172,6 +175,8 @@ public final class GenesisValidator {
     if (!client.getPreviousPublicKey().isEmpty()) {
       checkKey(subject + "previous_public_key", client.getPreviousPublicKey(), new HashSet<>());
     }
+    ClientRoles.checkServiceRoles(
+        subject.strip(), client.getServiceRolesList(), ClientRoles.MAX_GRANTED_ROLES);
     for (Role role : client.getRolesList()) {
       if (role == Role.ROLE_UNSPECIFIED || role == Role.UNRECOGNIZED) {
         throw new InvalidMessageException("client %d has an unknown role", client.getId());

@@ -11,6 +11,7 @@ import io.cordon.execution.ExecutionLimits;
 import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceFailures;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -174,6 +175,10 @@ public final class MeteredService {
 
   public OptionalLong getRetentionMs(Map<String, String> settings) {
     return callJar(service -> service.getRetentionMs(settings));
+  }
+
+  public List<String> getRoles() {
+    return callJar(service -> List.copyOf(service.getRoles()));
   }
 
   public int getRevision() {

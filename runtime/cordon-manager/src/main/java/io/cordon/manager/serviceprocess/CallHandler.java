@@ -12,6 +12,7 @@ import io.cordon.manager.serviceprocess.Connection.Encoder;
 import io.cordon.protocol.Limits;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -120,6 +121,11 @@ final class CallHandler {
           () -> {
             int revision = service.getRevision();
             return () -> connection.output.writeInt(revision);
+          };
+      case GET_ROLES ->
+          () -> {
+            List<String> roles = service.getRoles();
+            return () -> connection.writeStrings(roles);
           };
       case GET_RETENTION -> {
         Map<String, String> settings = connection.readSettings();

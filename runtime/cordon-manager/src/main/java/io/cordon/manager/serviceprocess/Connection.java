@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,21 @@ final class Connection implements AutoCloseable {
 
   String readString() throws IOException {
     return requireNonNull(readNullableString());
+  }
+
+  void writeStrings(List<String> texts) throws IOException {
+    output.writeInt(texts.size());
+    for (String text : texts) {
+      writeString(text);
+    }
+  }
+
+  List<String> readStrings() throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      texts.add(readString());
+    }
+    return texts;
   }
 
   void writeSettings(Map<String, String> settings) throws IOException {

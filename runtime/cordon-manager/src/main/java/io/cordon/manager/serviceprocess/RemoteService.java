@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,15 @@ public final class RemoteService implements CachingService, SpeculativeService {
         .callService(
             connection -> sendQuery(connection, MessageType.GET_REVISION, /* settings= */ null),
             connection -> connection.input.readInt(),
+            () -> true);
+  }
+
+  @Override
+  public Set<String> getRoles() {
+    return getPool()
+        .callService(
+            connection -> sendQuery(connection, MessageType.GET_ROLES, /* settings= */ null),
+            connection -> Set.copyOf(connection.readStrings()),
             () -> true);
   }
 

@@ -48,11 +48,7 @@ final class Speculation {
     for (int count = connection.input.readInt(); count > 0; count--) {
       int object = connection.input.readInt();
       long callerId = connection.input.readLong();
-      List<String> roles = new ArrayList<>();
-      for (int roleCount = connection.input.readInt(); roleCount > 0; roleCount--) {
-        roles.add(connection.readString());
-      }
-      calls.add(new Call(object, callerId, roles, connection.readBytes()));
+      calls.add(new Call(object, callerId, connection.readStrings(), connection.readBytes()));
     }
     contexts = new SpeculativeContext[calls.size()];
     traces = new CallTrace[calls.size()];
@@ -66,10 +62,7 @@ final class Speculation {
     for (Call call : preview.calls()) {
       connection.output.writeInt(call.object());
       connection.output.writeLong(call.callerId());
-      connection.output.writeInt(call.roles().size());
-      for (String role : call.roles()) {
-        connection.writeString(role);
-      }
+      connection.writeStrings(call.roles());
       connection.writeBytes(call.payload());
     }
   }

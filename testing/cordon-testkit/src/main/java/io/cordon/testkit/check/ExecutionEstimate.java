@@ -68,10 +68,13 @@ final class ExecutionEstimate {
       if (result.fillReleased() instanceof Boolean heldFill) {
         expectedCount -= heldFill ? 1 : 0;
         observeReversal(reversed, heldFill);
-      } else {
+      } else if (!history.getClaim(reversed).mayBeCompletion) {
         recentReversals.add(reversed);
         expectedCount -= approvedClaims.contains(reversed) ? 1 : 0;
       }
+    }
+    if (step.isCompletion()) {
+      return;
     }
     int claim = step.approvedClaim();
     ModelResult.Prescription found = result.prescription();

@@ -37,8 +37,10 @@ final class ExecutionSearch {
 
     /** Nodes whose claims have equal hashes, and that agree otherwise, are searched once. */
     default long hashClaims(ExecutionSearch search, SearchNode node) {
-      return PersistentIntArray.mixHash(
-          node.state().claims.getFingerprint(), node.state().quantities.getFingerprint());
+      return PersistentLongArray.mixHash(
+          PersistentLongArray.mixHash(
+              node.state().claims.getFingerprint(), node.state().quantities.getFingerprint()),
+          node.state().details.computeFingerprint());
     }
   }
 
@@ -54,7 +56,7 @@ final class ExecutionSearch {
   ExecutionSearch(PrescriptionHistory history, Strategy strategy) {
     this.strategy = strategy;
     this.history = history;
-    this.furthest = new SearchNode(0, history.initialState, PersistentIntArray.EMPTY);
+    this.furthest = new SearchNode(0, history.initialState, PersistentLongArray.EMPTY);
     this.model = history.createModel();
   }
 
@@ -142,15 +144,15 @@ final class ExecutionSearch {
   }
 
   /**
-   * A write has an effect only once, unless a deletion or a reinstatement undoes it. Only then does
-   * it matter which requests were applied.
+   * A write has an effect only once, unless a deletion, a reinstatement or a transfer undoes it.
+   * Only then does it matter which requests were applied.
    */
   private long computeFingerprint(SearchNode node) {
     long stateHash = node.state().computeFingerprint(strategy.hashClaims(this, node));
-    long hash = PersistentIntArray.mixHash(stateHash, node.position());
-    if (history.mayBeReinstated()) {
+    long hash = PersistentLongArray.mixHash(stateHash, node.position());
+    if (history.mayBeUndone()) {
       for (int index : history.unknownToggles) {
-        hash = PersistentIntArray.mixHash(hash, node.applied().getValue(index));
+        hash = PersistentLongArray.mixHash(hash, node.applied().getValue(index));
       }
     }
     return history.mayBeDeleted() ? hash ^ node.applied().getFingerprint() : hash;

@@ -53,7 +53,9 @@ final class FillBounds {
   private void applyUnknown(Step step) {
     possiblyReversed.add(step.reversedClaim());
     certainlyApproved.remove(step.reversedClaim());
-    if (step.approvedClaim() != NO_CLAIM && !certainlyReversed.contains(step.approvedClaim())) {
+    if (step.approvedClaim() != NO_CLAIM
+        && !step.isCompletion()
+        && !certainlyReversed.contains(step.approvedClaim())) {
       possiblyApproved.add(step.approvedClaim());
     }
   }
@@ -78,6 +80,8 @@ final class FillBounds {
     int claim = step.approvedClaim();
     if (certainlyReversed.contains(claim)) {
       return "the claim was reversed earlier";
+    } else if (step.isCompletion()) {
+      return null;
     }
     if (!possiblyReversed.contains(claim)) {
       certainlyApproved.add(claim);

@@ -51,7 +51,12 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
       if (biases[index] < 0 && step.reversedClaim() != NO_CLAIM) {
         likelyReversals.add(index);
       }
-      if (step.approvedClaim() != NO_CLAIM) {
+      if (step.isCompletion()) {
+        // It can release a fill, and takes none. Otherwise only related requests reveal it.
+        if (step.reversedClaim() != NO_CLAIM) {
+          reversals.add(index);
+        }
+      } else if (step.approvedClaim() != NO_CLAIM) {
         approvals.add(index);
         long fillNumber = history.getClaim(step.approvedClaim()).fillNumber;
         if (fillNumber > 0) {
@@ -170,6 +175,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
     List<Integer> candidates = new ArrayList<>(listRelated(next));
     if (!isExplained) {
       candidates.addAll(history.getUnknownIndexes(state.blockingClaim));
+      candidates.addAll(history.getUnknownIndexes(state.overriddenClaim));
     }
     if (!isExplained || state.terms == null) {
       candidates.addAll(writesWithoutClaim);
@@ -201,10 +207,13 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
     ModelResult result = next.getResult();
     long fills = state.getTerms().fills();
     long used = state.usedFillCount - (state.getClaim(next.reversedClaim()) > 0 ? 1 : 0);
+    if (next.isCompletion()) {
+      return 0;
+    }
     return switch (result.status()) {
       case "FOUND" -> fills - result.fillsRemaining() - used;
       case "APPROVED" -> result.fillNumber() - 1 - used;
-      case "REFILL_TOO_SOON" -> used >= fills ? -1 : 1;
+      case "REFILL_TOO_SOON", "OVERRIDE_DENIED" -> used >= fills ? -1 : 1;
       case "NO_FILLS_LEFT", "CANCELLED" -> 1;
       default -> 0;
     };
@@ -266,6 +275,7 @@ final class GuidedStrategy implements ExecutionSearch.Strategy {
   private List<Integer> listRelated(Step step) {
     List<Integer> related = new ArrayList<>(history.getUnknownIndexes(step.approvedClaim()));
     related.addAll(history.getUnknownIndexes(step.reversedClaim()));
+    related.addAll(history.getUnknownIndexes(step.partialClaim()));
     return related;
   }
 

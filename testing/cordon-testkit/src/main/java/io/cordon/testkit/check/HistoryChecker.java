@@ -252,10 +252,11 @@ public final class HistoryChecker {
             : List.of();
     boolean isPermitted =
         switch (request.type()) {
-          case REGISTER, CANCEL, REINSTATE -> roles.contains(Role.ROLE_REGISTER);
+          case REGISTER, CANCEL, REINSTATE, UNASSIGN -> roles.contains(Role.ROLE_REGISTER);
           case AUTHORIZE, REVERSE, REBILL ->
               roles.contains(request.needsRegistrant() ? Role.ROLE_REGISTER : Role.ROLE_DISPENSE);
-          case GET -> roles.contains(Role.ROLE_REGISTER) || roles.contains(Role.ROLE_DISPENSE);
+          case GET, TRANSFER ->
+              roles.contains(Role.ROLE_REGISTER) || roles.contains(Role.ROLE_DISPENSE);
           case HISTORY ->
               roles.contains(Role.ROLE_REGISTER)
                   || roles.contains(Role.ROLE_DISPENSE)

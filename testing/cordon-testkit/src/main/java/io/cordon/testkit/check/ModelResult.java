@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A certified result. A number that the result lacks is {@link #ABSENT}.
  *
  * @param field the field that INVALID_ARGUMENT names, or empty
+ * @param quantityRemaining in thousandths
  * @param prescription present for FOUND, except in a history, whose claims are not checked
  */
 public record ModelResult(
@@ -19,7 +20,9 @@ public record ModelResult(
     @Nullable Prescription prescription,
     @Nullable Boolean fillReleased,
     long nextFillAtMs,
-    boolean alreadyCancelled) {
+    boolean alreadyCancelled,
+    long quantityRemaining,
+    long fromPharmacy) {
   static final long ABSENT = -1;
 
   /** The fields of FOUND. */
@@ -32,7 +35,52 @@ public record ModelResult(
       long fillsRemaining,
       String field,
       @Nullable Prescription prescription) {
-    this(status, fillNumber, fillsRemaining, field, prescription, null, ABSENT, false);
+    this(
+        status,
+        fillNumber,
+        fillsRemaining,
+        field,
+        prescription,
+        null,
+        ABSENT,
+        false,
+        ABSENT,
+        ABSENT);
+  }
+
+  /** Creates a result without counts, a field or a prescription. */
+  ModelResult(
+      String status, @Nullable Boolean fillReleased, long nextFillAtMs, boolean alreadyCancelled) {
+    this(
+        status,
+        ABSENT,
+        ABSENT,
+        "",
+        null,
+        fillReleased,
+        nextFillAtMs,
+        alreadyCancelled,
+        ABSENT,
+        ABSENT);
+  }
+
+  static ModelResult createApproval(long fillNumber, long fillsRemaining, long quantityRemaining) {
+    return new ModelResult(
+        "APPROVED",
+        fillNumber,
+        fillsRemaining,
+        "",
+        null,
+        null,
+        ABSENT,
+        false,
+        quantityRemaining,
+        ABSENT);
+  }
+
+  static ModelResult createTransfer(long fromPharmacy) {
+    return new ModelResult(
+        "TRANSFERRED", ABSENT, ABSENT, "", null, null, ABSENT, false, ABSENT, fromPharmacy);
   }
 
   static ModelResult parseResult(JsonLine line) {
@@ -52,7 +100,9 @@ public record ModelResult(
             : null,
         fields.has("fill_released") ? fields.path("fill_released").asBoolean() : null,
         fields.path("next_fill_at_ms").asLong(ABSENT),
-        fields.path("already_cancelled").asBoolean());
+        fields.path("already_cancelled").asBoolean(),
+        ModelRequest.parseThousandths(fields.path("quantity_remaining")),
+        fields.path("from_pharmacy").asLong(ABSENT));
   }
 
   /** Returns whether only a service revision before 2 gives this result. */
@@ -73,6 +123,8 @@ public record ModelResult(
         + (fillReleased == null ? "" : " fill_released=" + fillReleased)
         + (nextFillAtMs == ABSENT ? "" : " next_fill_at_ms=" + nextFillAtMs)
         + (alreadyCancelled ? " already_cancelled=true" : "")
+        + (quantityRemaining == ABSENT ? "" : " quantity_remaining=" + quantityRemaining / 1e3)
+        + (fromPharmacy == ABSENT ? "" : " from_pharmacy=" + fromPharmacy)
         + (field.isEmpty() ? "" : " field=" + field)
         + (prescription == null ? "" : " " + prescription);
   }

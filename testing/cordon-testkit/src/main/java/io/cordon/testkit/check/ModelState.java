@@ -25,10 +25,12 @@ final class ModelState {
   boolean cancelled;
 
   /** For each claim number: its fill number, {@link #CLAIM_ABSENT} or {@link #CLAIM_REVERSED}. */
-  PersistentIntArray claims = PersistentIntArray.EMPTY;
+  PersistentLongArray claims = PersistentLongArray.EMPTY;
 
-  /** For each approved claim number: its quantity. */
-  PersistentIntArray quantities = PersistentIntArray.EMPTY;
+  /** For each approved claim number: its quantity in thousandths. */
+  PersistentLongArray quantities = PersistentLongArray.EMPTY;
+
+  ClaimDetails details = ClaimDetails.NONE;
 
   int storedClaimCount;
   int usedFillCount;
@@ -38,6 +40,11 @@ final class ModelState {
 
   TimeRange nextFill = expiry;
 
+  /** The same for the claim that the blocking one has overridden. */
+  int overriddenClaim = NO_CLAIM;
+
+  TimeRange overriddenNextFill = expiry;
+
   static ModelState createPreloaded(Population.Registration registration) {
     PrescriptionRequest.Register request = registration.request();
     ModelState state = new ModelState();
@@ -45,10 +52,12 @@ final class ModelState {
         new ModelRequest.Terms(
             request.patientId(),
             request.drugCode(),
-            request.quantityPerFill(),
+            request.exactQuantityPerFill().thousandths(),
             request.fills(),
             request.minRefillIntervalMs(),
-            request.validForMs());
+            request.validForMs(),
+            (int) request.assignedPharmacyId().orElse(ModelRequest.NO_PHARMACY),
+            request.allowsOverride());
     state.registrant = registration.pharmacy();
     long expiresAtMs = Population.PRELOAD_TIME_MS + request.validForMs();
     state.expiry = new TimeRange(expiresAtMs, expiresAtMs);
@@ -68,6 +77,9 @@ final class ModelState {
     copy.usedFillCount = usedFillCount;
     copy.blockingClaim = blockingClaim;
     copy.nextFill = nextFill;
+    copy.details = details;
+    copy.overriddenClaim = overriddenClaim;
+    copy.overriddenNextFill = overriddenNextFill;
     return copy;
   }
 
@@ -76,19 +88,38 @@ final class ModelState {
   }
 
   int getClaim(int claim) {
-    return claim == NO_CLAIM ? CLAIM_ABSENT : claims.getValue(claim);
+    return claim == NO_CLAIM ? CLAIM_ABSENT : (int) claims.getValue(claim);
   }
 
-  void setClaim(int claim, int value, int quantity) {
+  /** Approves the absent claim of {@code step}. Only a completion has a {@code remainder}. */
+  void approveClaim(Step step, int fillNumber, long remainder) {
+    storedClaimCount++;
+    usedFillCount += step.isCompletion() ? 0 : 1;
+    claims = claims.withValue(step.approvedClaim(), fillNumber);
+    quantities = quantities.withValue(step.approvedClaim(), step.getRequest().quantity());
+    details = details.addApproval(step, remainder);
+  }
+
+  void reverseClaim(int claim) {
     int previous = getClaim(claim);
     storedClaimCount += previous == CLAIM_ABSENT ? 1 : 0;
-    usedFillCount += (value > 0 ? 1 : 0) - (previous > 0 ? 1 : 0);
-    claims = claims.withValue(claim, value);
-    quantities = quantities.withValue(claim, quantity);
+    usedFillCount -= previous > 0 && details.getPartialClaim(claim) == NO_CLAIM ? 1 : 0;
+    details = details.removeApproval(claim, quantities.getValue(claim));
+    claims = claims.withValue(claim, CLAIM_REVERSED);
+    quantities = quantities.withValue(claim, 0);
     if (claim == blockingClaim) {
-      blockingClaim = NO_CLAIM;
-      nextFill = ABSENT.nextFill;
+      blockingClaim = overriddenClaim;
+      nextFill = overriddenNextFill;
+      setOverridden(/* isOverridden= */ false);
+    } else if (claim == overriddenClaim) {
+      setOverridden(/* isOverridden= */ false);
     }
+  }
+
+  /** Records whether the next blocking claim overrides the current one. */
+  void setOverridden(boolean isOverridden) {
+    overriddenClaim = isOverridden ? blockingClaim : NO_CLAIM;
+    overriddenNextFill = isOverridden ? nextFill : ABSENT.nextFill;
   }
 
   long computeFingerprint(long claimsHash) {
@@ -101,10 +132,13 @@ final class ModelState {
       cancelled ? 1 : 0,
       blockingClaim,
       nextFill.minMs(),
-      nextFill.maxMs()
+      nextFill.maxMs(),
+      overriddenClaim,
+      overriddenNextFill.minMs(),
+      overriddenNextFill.maxMs()
     };
     for (long value : values) {
-      hash = PersistentIntArray.mixHash(hash, value);
+      hash = PersistentLongArray.mixHash(hash, value);
     }
     return hash;
   }

@@ -21,7 +21,7 @@ final class PrescriptionChecker {
 
   PrescriptionChecker(PrescriptionHistory history, int object, long searchBudget) {
     this.history = history;
-    this.furthest = new SearchNode(0, history.initialState, PersistentIntArray.EMPTY);
+    this.furthest = new SearchNode(0, history.initialState, PersistentLongArray.EMPTY);
     this.object = object;
     // Replaying the certified requests is not search, so a long history alone never exceeds this.
     this.remainingWork = searchBudget + 2L * history.certified.size();

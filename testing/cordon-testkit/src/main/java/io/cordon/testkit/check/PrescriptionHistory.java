@@ -33,30 +33,43 @@ final class PrescriptionHistory {
     /** The first position at which a reversal found no fill to release. */
     int emptyAt = -1;
 
+    /** Whether a request can have approved it without a fill of its own. */
+    boolean mayBeCompletion;
+
     /** The first position after which it is certainly reversed. */
     int reversedFrom = Integer.MAX_VALUE;
   }
 
   private static final Set<String> ABSENT_CLAIM_STATUSES =
-      Set.of("CANCELLED", "EXPIRED", "QUANTITY_EXCEEDED", "NO_FILLS_LEFT", "REFILL_TOO_SOON");
+      Set.of(
+          "CANCELLED",
+          "EXPIRED",
+          "QUANTITY_EXCEEDED",
+          "NO_FILLS_LEFT",
+          "REFILL_TOO_SOON",
+          "WRONG_PHARMACY",
+          "OVERRIDE_DENIED",
+          "NO_PARTIAL_FILL");
 
   final ModelState initialState;
   final List<Step> certified = new ArrayList<>();
   final List<Step> unknown = new ArrayList<>();
 
-  /** The unknown cancellations and reinstatements, which undo each other. */
+  /** The unknown cancellations, reinstatements and transfers, which undo each other. */
   final List<Integer> unknownToggles = new ArrayList<>();
 
   /** Each certified next_fill_at_ms, which reveals the time of an approval. */
   final NavigableSet<Long> nextFillTimesMs = new TreeSet<>();
 
   private final Map<ClaimKey, Integer> claimNumbers = new HashMap<>();
+  private final Map<ModelRequest.ClaimOptions, Integer> optionsNumbers =
+      new HashMap<>(Map.of(ModelRequest.ClaimOptions.NONE, 0));
   private final List<Claim> claims = new ArrayList<>();
   private final List<Long> latestExecutionsNs = new ArrayList<>();
   private final long earliestLogTimeMs;
   private final long retentionMs;
   private final ServiceRevisions revisions;
-  private boolean mayBeReinstated;
+  private boolean mayBeUndone;
   private long earliestDeletionMs = Long.MAX_VALUE;
 
   PrescriptionHistory(
@@ -116,13 +129,12 @@ final class PrescriptionHistory {
       return;
     }
     Step step = createStep(entry, position);
-    for (int claim : new int[] {step.reversedClaim(), step.approvedClaim()}) {
+    for (int claim : new int[] {step.reversedClaim(), step.approvedClaim(), step.partialClaim()}) {
       if (claim != NO_CLAIM) {
         getClaim(claim).unknownIndexes.add(unknown.size());
       }
     }
-    ModelRequest.Type type = entry.request().type();
-    if (type == ModelRequest.Type.CANCEL || type == ModelRequest.Type.REINSTATE) {
+    if (entry.request().type() == ModelRequest.Type.CANCEL || isUndo(entry.request())) {
       unknownToggles.add(unknown.size());
     }
     unknown.add(step);
@@ -152,8 +164,8 @@ final class PrescriptionHistory {
     return earliestDeletionMs <= certified.getLast().getLogTimeMs();
   }
 
-  boolean mayBeReinstated() {
-    return mayBeReinstated;
+  boolean mayBeUndone() {
+    return mayBeUndone;
   }
 
   /** Returns whether a later result rules out giving {@code claim} this value at this position. */
@@ -164,7 +176,10 @@ final class PrescriptionHistory {
     Claim known = getClaim(claim);
     return position <= known.absentUntil
         || (position <= known.releasedAt && value == ModelState.CLAIM_REVERSED)
-        || (position <= known.emptyAt && value > 0 && !hasUnknownReversal(claim))
+        || (position <= known.emptyAt
+            && value > 0
+            && !known.mayBeCompletion
+            && !hasUnknownReversal(claim))
         || (position <= known.approvedUntil && value != known.fillNumber);
   }
 
@@ -179,7 +194,7 @@ final class PrescriptionHistory {
 
   private Step createStep(HistoryEntry entry, int position) {
     ModelRequest request = entry.request();
-    mayBeReinstated |= request.type() == ModelRequest.Type.REINSTATE;
+    mayBeUndone |= isUndo(request);
     ModelRequest.Terms terms = request.terms();
     if (terms != null) {
       long timeMs =
@@ -189,9 +204,26 @@ final class PrescriptionHistory {
       earliestDeletionMs = Math.min(earliestDeletionMs, deletion.minMs());
     }
     int claim = numberClaim(request.claimPharmacy(), request.claimId());
-    return request.type() == ModelRequest.Type.AUTHORIZE
-        ? new Step(entry, position, NO_CLAIM, claim)
-        : new Step(entry, position, claim, numberClaim(request.pharmacy(), request.newClaimId()));
+    boolean reverses = request.type() != ModelRequest.Type.AUTHORIZE;
+    Step step =
+        new Step(
+            entry,
+            position,
+            reverses ? claim : NO_CLAIM,
+            reverses ? numberClaim(request.pharmacy(), request.newClaimId()) : claim,
+            numberClaim(request.pharmacy(), request.options().partialClaimId()),
+            optionsNumbers.computeIfAbsent(request.options(), _ -> optionsNumbers.size()));
+    if (step.isCompletion()) {
+      getClaim(step.approvedClaim()).mayBeCompletion = true;
+    }
+    return step;
+  }
+
+  /** Returns whether {@code request} can bring back an earlier state. */
+  private static boolean isUndo(ModelRequest request) {
+    return request.type() == ModelRequest.Type.REINSTATE
+        || request.type() == ModelRequest.Type.TRANSFER
+        || request.type() == ModelRequest.Type.UNASSIGN;
   }
 
   private int numberClaim(int pharmacy, String claimId) {

@@ -69,7 +69,10 @@ final class PrescriptionModel {
           next.expiry = new TimeRange(found.expiresAtMs(), found.expiresAtMs());
         } else if (result.nextFillAtMs() != ModelResult.ABSENT) {
           next = next.copyState();
-          next.nextFill = new TimeRange(result.nextFillAtMs(), result.nextFillAtMs());
+          setBlockingTime(
+              next,
+              getBlockingClaim(next, step),
+              new TimeRange(result.nextFillAtMs(), result.nextFillAtMs()));
         }
         states.add(next);
       }
@@ -83,35 +86,25 @@ final class PrescriptionModel {
     String status = transition.status();
     if (status.equals("APPROVED")) {
       long fillNumber = transition.fillNumber();
-      return new ModelResult(status, fillNumber, state.getTerms().fills() - fillNumber, "", null);
+      return ModelResult.createApproval(
+          fillNumber,
+          state.getTerms().fills() - fillNumber,
+          step.isCompletion()
+              ? state.details.remainders().getValue(step.approvedClaim())
+              : ModelResult.ABSENT);
+    } else if (status.equals("TRANSFERRED")) {
+      return ModelResult.createTransfer(previous.getTerms().assignedPharmacy());
     } else if (status.equals("REVERSED") && step.getResult().fillReleased() != null) {
       boolean fillReleased = state.usedFillCount < previous.usedFillCount;
-      return new ModelResult(
-          status,
-          ModelResult.ABSENT,
-          ModelResult.ABSENT,
-          "",
-          null,
-          fillReleased,
-          ModelResult.ABSENT,
-          false);
+      return new ModelResult(status, fillReleased, ModelResult.ABSENT, false);
     } else if (status.equals("REFILL_TOO_SOON")
         && step.getResult().nextFillAtMs() != ModelResult.ABSENT) {
+      TimeRange nextFill = getBlockingTime(state, step);
       long nextFillAtMs =
-          Math.clamp(
-              step.getResult().nextFillAtMs(), state.nextFill.minMs(), state.nextFill.maxMs());
-      return new ModelResult(
-          status, ModelResult.ABSENT, ModelResult.ABSENT, "", null, null, nextFillAtMs, false);
+          Math.clamp(step.getResult().nextFillAtMs(), nextFill.minMs(), nextFill.maxMs());
+      return new ModelResult(status, null, nextFillAtMs, false);
     } else if (status.equals("CANCELLED") && reportsRepeatedCancel(step)) {
-      return new ModelResult(
-          status,
-          ModelResult.ABSENT,
-          ModelResult.ABSENT,
-          "",
-          null,
-          null,
-          ModelResult.ABSENT,
-          previous.cancelled);
+      return new ModelResult(status, null, ModelResult.ABSENT, previous.cancelled);
     } else if (!status.equals("FOUND") || step.getRequest().type() == ModelRequest.Type.HISTORY) {
       return new ModelResult(status, ModelResult.ABSENT, ModelResult.ABSENT, "", null);
     }
@@ -150,13 +143,19 @@ final class PrescriptionModel {
 
   private void applyToPresent(
       ModelState state, Step step, TimeRange time, List<Transition> output) {
-    if (step.getRequest().needsRegistrant() && step.getRequest().pharmacy() != state.registrant) {
+    int caller = step.getRequest().pharmacy();
+    if (step.getRequest().needsRegistrant() && caller != state.registrant) {
       output.add(new Transition("FORBIDDEN", state));
       return;
     }
     switch (step.getRequest().type()) {
       case REGISTER -> output.add(new Transition("ALREADY_EXISTS", state));
-      case GET, HISTORY -> output.add(new Transition("FOUND", state));
+      case GET -> {
+        boolean isDenied = caller != state.registrant && state.getTerms().excludesPharmacy(caller);
+        output.add(new Transition(isDenied ? "WRONG_PHARMACY" : "FOUND", state));
+      }
+      case HISTORY -> output.add(new Transition("FOUND", state));
+      case TRANSFER, UNASSIGN -> output.add(assignPharmacy(state, step.getRequest()));
       case CANCEL -> output.add(setCancelled(state, true));
       case REINSTATE -> output.add(setCancelled(state, false));
       case AUTHORIZE, REVERSE, REBILL -> applyClaim(state, step, time, output);
@@ -171,6 +170,16 @@ final class PrescriptionModel {
         cancelled ? "CANCELLED" : "REINSTATED", 0, next, state.cancelled != cancelled);
   }
 
+  private static Transition assignPharmacy(ModelState state, ModelRequest request) {
+    if (request.pharmacy() != state.registrant
+        && request.pharmacy() != state.getTerms().assignedPharmacy()) {
+      return new Transition("FORBIDDEN", state);
+    }
+    ModelState next = state.copyState();
+    next.terms = state.getTerms().withPharmacy(request.toPharmacy());
+    return new Transition("TRANSFERRED", 0, next, !next.terms.equals(state.terms));
+  }
+
   /** Applies the reversal, if any, and then the authorization, if any. */
   private void applyClaim(ModelState state, Step step, TimeRange time, List<Transition> output) {
     ModelState next = state.copyState();
@@ -179,19 +188,26 @@ final class PrescriptionModel {
     if (reverses) {
       if (state.getClaim(reversed) == CLAIM_ABSENT && !admitClaim(state, next, output)) {
         return;
+      } else if (state.details.completedQuantities().getValue(reversed) > 0) {
+        output.add(new Transition("COMPLETION_EXISTS", state));
+        return;
       }
-      next.setClaim(reversed, CLAIM_REVERSED, 0);
+      next.reverseClaim(reversed);
     }
     int existing = state.getClaim(step.approvedClaim());
     if (step.approvedClaim() == NO_CLAIM) {
       output.add(new Transition("REVERSED", 0, next, reverses));
     } else if (existing > 0
-        && state.quantities.getValue(step.approvedClaim()) != step.getRequest().quantity()) {
+        && (state.quantities.getValue(step.approvedClaim()) != step.getRequest().quantity()
+            || state.details.optionsNumbers().getValue(step.approvedClaim())
+                != step.optionsNumber())) {
       output.add(new Transition("CLAIM_CONFLICT", state));
     } else if (existing > 0) {
       output.add(new Transition("APPROVED", existing, next, reverses));
     } else if (existing == CLAIM_REVERSED) {
       output.add(new Transition("CLAIM_REVERSED", state));
+    } else if (state.getTerms().excludesPharmacy(step.getRequest().pharmacy())) {
+      output.add(new Transition("WRONG_PHARMACY", state));
     } else if (state.cancelled) {
       output.add(new Transition("CANCELLED", state));
     } else {
@@ -213,29 +229,85 @@ final class PrescriptionModel {
     }
     next.expiry = next.expiry.limitFrom(now.minMs() + 1);
     denied.expiry = next.expiry;
-    ModelRequest.Terms terms = next.getTerms();
-    if (step.getRequest().quantity() > terms.quantityPerFill()) {
+    if (step.isCompletion()) {
+      applyCompletion(denied, next, step, output);
+    } else if (step.getRequest().quantity() > next.getTerms().quantityPerFill()) {
       output.add(new Transition("QUANTITY_EXCEEDED", denied));
-      return;
-    } else if (next.usedFillCount >= terms.fills()) {
+    } else if (next.usedFillCount >= next.getTerms().fills()) {
       output.add(new Transition("NO_FILLS_LEFT", denied));
-      return;
-    } else if (next.blockingClaim != NO_CLAIM) {
-      if (now.minMs() < next.nextFill.maxMs()) {
+    } else {
+      applyNewFill(denied, next, step, now, output);
+    }
+  }
+
+  private void applyNewFill(
+      ModelState denied, ModelState next, Step step, TimeRange time, List<Transition> output) {
+    ModelRequest.Terms terms = next.getTerms();
+    boolean asksForOverride = !step.getRequest().options().overrideReason().isEmpty();
+    boolean overrides = asksForOverride && terms.allowsOverride();
+    TimeRange now = time;
+    if ((overrides ? next.overriddenClaim : next.blockingClaim) != NO_CLAIM) {
+      TimeRange nextFill = overrides ? next.overriddenNextFill : next.nextFill;
+      if (now.minMs() < nextFill.maxMs()) {
         ModelState tooSoon = denied.copyState();
-        tooSoon.nextFill = next.nextFill.limitFrom(now.minMs() + 1);
-        output.add(new Transition("REFILL_TOO_SOON", tooSoon));
+        setBlockingTime(
+            tooSoon,
+            overrides ? next.overriddenClaim : next.blockingClaim,
+            nextFill.limitFrom(now.minMs() + 1));
+        output.add(
+            new Transition(asksForOverride ? "OVERRIDE_DENIED" : "REFILL_TOO_SOON", tooSoon));
       }
-      now = now.limitFrom(next.nextFill.minMs());
+      now = now.limitFrom(nextFill.minMs());
     }
     if (!now.isEmpty() && admitClaim(denied, next, output)) {
-      next.setClaim(
-          step.approvedClaim(), next.usedFillCount + 1, (int) step.getRequest().quantity());
+      next.approveClaim(step, next.usedFillCount + 1, /* remainder= */ 0);
       if (terms.refillIntervalMs() > 0) {
+        next.setOverridden(overrides);
         next.blockingClaim = step.approvedClaim();
         next.nextFill = now.addDuration(terms.refillIntervalMs());
       }
       output.add(new Transition("APPROVED", next.usedFillCount, next, true));
+    }
+  }
+
+  private void applyCompletion(
+      ModelState denied, ModelState next, Step step, List<Transition> output) {
+    int partial = step.partialClaim();
+    long remainder =
+        next.getTerms().quantityPerFill()
+            - next.quantities.getValue(partial)
+            - next.details.completedQuantities().getValue(partial)
+            - step.getRequest().quantity();
+    if (next.getClaim(partial) <= 0 || next.details.getPartialClaim(partial) != NO_CLAIM) {
+      output.add(new Transition("NO_PARTIAL_FILL", denied));
+    } else if (remainder < 0) {
+      output.add(new Transition("QUANTITY_EXCEEDED", denied));
+    } else if (admitClaim(denied, next, output)) {
+      next.approveClaim(step, next.getClaim(partial), remainder);
+      output.add(new Transition("APPROVED", next.getClaim(partial), next, true));
+    }
+  }
+
+  /**
+   * Returns the claim whose interval denies {@code step}. A rebill reverses its own claim first.
+   */
+  private static int getBlockingClaim(ModelState state, Step step) {
+    return step.reversedClaim() == state.blockingClaim
+        ? state.overriddenClaim
+        : state.blockingClaim;
+  }
+
+  private static TimeRange getBlockingTime(ModelState state, Step step) {
+    return getBlockingClaim(state, step) == state.blockingClaim
+        ? state.nextFill
+        : state.overriddenNextFill;
+  }
+
+  private static void setBlockingTime(ModelState state, int claim, TimeRange nextFill) {
+    if (claim == state.blockingClaim) {
+      state.nextFill = nextFill;
+    } else {
+      state.overriddenNextFill = nextFill;
     }
   }
 

@@ -6,4 +6,4 @@ package io.cordon.testkit.check;
  * @param position the number of certified requests explained so far
  * @param applied 1 for each unknown request that the prefix executes
  */
-record SearchNode(int position, ModelState state, PersistentIntArray applied) {}
+record SearchNode(int position, ModelState state, PersistentLongArray applied) {}

@@ -39,7 +39,8 @@ final class TimelyStrategy implements ExecutionSearch.Strategy {
     Map<Integer, OpenClaim> claims = new TreeMap<>();
     for (int index = 0; index < lastPositions.length; index++) {
       Step step = history.unknown.get(index);
-      for (int claim : new int[] {step.reversedClaim(), step.approvedClaim()}) {
+      for (int claim :
+          new int[] {step.reversedClaim(), step.approvedClaim(), step.partialClaim()}) {
         claims.merge(
             claim,
             new OpenClaim(claim, step.position(), lastPositions[index]),
@@ -52,10 +53,12 @@ final class TimelyStrategy implements ExecutionSearch.Strategy {
       Step step = history.unknown.get(index);
       interchangeable[index] =
           step.reversedClaim() == NO_CLAIM
+              && step.optionsNumber() == 0
               && history.getUnknownIndexes(step.approvedClaim()).size() == 1;
     }
     for (Step step : history.certified) {
-      for (int claim : new int[] {step.reversedClaim(), step.approvedClaim()}) {
+      for (int claim :
+          new int[] {step.reversedClaim(), step.approvedClaim(), step.partialClaim()}) {
         claims.computeIfPresent(
             claim,
             (_, span) ->
@@ -101,8 +104,11 @@ final class TimelyStrategy implements ExecutionSearch.Strategy {
     for (OpenClaim open : openClaims) {
       if (open.firstPosition() <= node.position() && node.position() <= open.lastPosition()) {
         hash =
-            PersistentIntArray.mixHash(hash, Integer.signum(node.state().getClaim(open.claim())));
-        hash = PersistentIntArray.mixHash(hash, node.state().quantities.getValue(open.claim()));
+            PersistentLongArray.mixHash(hash, Integer.signum(node.state().getClaim(open.claim())));
+        hash = PersistentLongArray.mixHash(hash, node.state().quantities.getValue(open.claim()));
+        hash =
+            PersistentLongArray.mixHash(
+                hash, node.state().details.completedQuantities().getValue(open.claim()));
       }
     }
     return hash;

@@ -47,6 +47,7 @@ public final class TraceGenerator {
   private Population population;
   private double rampSeconds;
   private int undoPercent;
+  private int optionsPercent;
 
   public TraceGenerator(Settings settings) {
     this.settings = settings;
@@ -81,6 +82,17 @@ public final class TraceGenerator {
     undoPercent = percent;
   }
 
+  /**
+   * Gives this share of the requests to partial fills, overrides and transfers. Unless it is 0, the
+   * prescriptions that the trace registers allow overrides.
+   */
+  public void setOptionsPercent(int percent) {
+    if (percent < 0 || percent > 100) {
+      throw new InputException("--options-percent must be from 0 to 100, got " + percent);
+    }
+    optionsPercent = percent;
+  }
+
   /** Returns the number of lines written. */
   public long writeTrace(Path file) throws IOException {
     // The timed part is generated twice so that the preload can precede it without buffering.
@@ -108,13 +120,15 @@ public final class TraceGenerator {
     Population.Registration registration =
         getPopulation(prescription).getRegistration(prescription);
     PrescriptionRequest.Register terms = registration.request();
-    return createRequest(atMs, registration.pharmacy(), "register", prescription)
-        .put("patient_id", terms.patientId())
-        .put("drug_code", terms.drugCode())
-        .put("quantity_per_fill", terms.quantityPerFill())
-        .put("fills", terms.fills())
-        .put("min_refill_interval_ms", terms.minRefillIntervalMs())
-        .put("valid_for_ms", terms.validForMs());
+    ObjectNode request =
+        createRequest(atMs, registration.pharmacy(), "register", prescription)
+            .put("patient_id", terms.patientId())
+            .put("drug_code", terms.drugCode())
+            .put("quantity_per_fill", terms.quantityPerFill())
+            .put("fills", terms.fills())
+            .put("min_refill_interval_ms", terms.minRefillIntervalMs())
+            .put("valid_for_ms", terms.validForMs());
+    return optionsPercent > 0 ? request.put("allows_override", true) : request;
   }
 
   private ObjectNode createRequest(double atMs, int pharmacy, String op, int prescription) {
@@ -161,6 +175,9 @@ public final class TraceGenerator {
       if (undoPercent > 0 && !recentClaims.isEmpty() && random.nextInt(100) < undoPercent) {
         return createUndo(atMs);
       }
+      if (optionsPercent > 0 && !recentClaims.isEmpty() && random.nextInt(100) < optionsPercent) {
+        return createWithOptions(atMs);
+      }
       int percentile = random.nextInt(100);
       if (percentile < 10) {
         return createRegister(atMs, nextPrescription++);
@@ -198,6 +215,35 @@ public final class TraceGenerator {
       return createRequest(atMs, registrant, "reverse", claim.prescription())
           .put("claim_id", "C-" + claim.number())
           .put(TraceRequest.CLAIM_PHARMACY_FIELD, claim.pharmacy());
+    }
+
+    /** Follows a recent claim. Assignments are rare and short, so that most claims are approved. */
+    private ObjectNode createWithOptions(double atMs) {
+      Claim recent = recentClaims.get(random.nextInt(recentClaims.size()));
+      int prescription = recent.prescription();
+      int registrant = population.getRegistration(prescription).pharmacy();
+      int kind = random.nextInt(20);
+      if (kind < 2) {
+        return createRequest(
+                atMs, kind == 0 ? registrant : recent.pharmacy(), "transfer", prescription)
+            .put(
+                "to_pharmacy",
+                kind == 0 ? recent.pharmacy() : random.nextInt(settings.pharmacyCount()));
+      } else if (kind < 6) {
+        return createRequest(atMs, registrant, "unassign", prescription);
+      }
+      Claim claim =
+          createClaim(prescription, recent.pharmacy(), Math.max(1, recent.quantity() / 3));
+      ObjectNode request =
+          createAuthorize(atMs, claim)
+              .put("quantity", claim.quantity() - 0.25 * random.nextInt(4))
+              .put("days_supply", random.nextInt(1, 91));
+      if (kind < 13) {
+        request.put("partial_claim_id", "C-" + recent.number());
+      } else if (kind < 17) {
+        request.put("override_reason", "vacation supply");
+      }
+      return request;
     }
 
     /** Of 17 follow-ups to a recent claim, 10 reverse it, 4 rebill it and 3 repeat it. */

@@ -50,6 +50,54 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void failsOnACompletionBeyondItsFill() throws IOException {
+    history.addCertified(formatRegister(1, 0));
+    history.addCertified("'op':'authorize','claim_id':'a','quantity':10.5");
+    ObjectNode completion =
+        history.addCertified(
+            "'op':'authorize','claim_id':'b','quantity':19.75,'partial_claim_id':'a'");
+    assertPasses();
+    completion
+        .putObject("result")
+        .put("status", "APPROVED")
+        .put("fill_number", 1)
+        .put("fills_remaining", 0)
+        .put("quantity_remaining", 0);
+    assertViolation("returned APPROVED", "gives QUANTITY_EXCEEDED");
+  }
+
+  @Test
+  void failsOnASecondOverrideWithinOneInterval() throws IOException {
+    history.addCertified(formatRegister(3, 1_000) + ",'allows_override':true");
+    history.addCertified(formatClaim("a"));
+    history.addCertified(formatClaim("b") + ",'override_reason':'lost'");
+    ObjectNode second = history.addCertified(formatClaim("c") + ",'override_reason':'lost'");
+    assertPasses();
+    second
+        .putObject("result")
+        .put("status", "APPROVED")
+        .put("fill_number", 3)
+        .put("fills_remaining", 0);
+    assertViolation("returned APPROVED", "gives OVERRIDE_DENIED");
+  }
+
+  @Test
+  void failsOnALostTransferUnlessAnUnknownOneExplainsIt() throws IOException {
+    history.addCertified(formatRegister(3, 0) + ",'assigned_pharmacy':0");
+    history.addCertified("'op':'transfer','to_pharmacy':1");
+    ObjectNode unknown = history.addFailed("'op':'transfer','to_pharmacy':0", "unknown");
+    history
+        .addCertified(formatClaim("a"))
+        .putObject("result")
+        .put("status", "APPROVED")
+        .put("fill_number", 1)
+        .put("fills_remaining", 2);
+    assertPasses();
+    history.lines.remove(unknown);
+    assertViolation("returned APPROVED", "gives WRONG_PHARMACY");
+  }
+
+  @Test
   void failsOnALostWrite() throws IOException {
     history.addCertified(formatRegister(2, 0));
     history.addCertified(formatClaim("a"));

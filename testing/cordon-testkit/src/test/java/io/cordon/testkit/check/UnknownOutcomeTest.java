@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,33 @@ class UnknownOutcomeTest {
       }
       assertProven(history, requests, seed);
     }
+  }
+
+  /** Without unknown outcomes, this compares the model with the service. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void provesRandomHistoriesWithClaimOptions(int unknownPercent) throws IOException {
+    Set<String> statuses = new HashSet<>();
+    for (int seed = 0; seed < Integer.getInteger("seeds", 500); seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Delayed> requests = new ArrayList<>();
+      for (int index = 0; index < (unknownPercent == 0 ? 120 : 40); index++) {
+        boolean certified = random.nextInt(100) >= unknownPercent;
+        long executeMs = !certified && random.nextBoolean() ? -1 : index * 10L + random.nextInt(60);
+        requests.add(
+            new Delayed(executeMs, index * 10L, drawRequestWithOptions(random), certified));
+      }
+      RecordedHistory history = new RecordedHistory();
+      assertProven(history, requests, seed);
+      history.lines.forEach(line -> statuses.add(line.path("result").path("status").asText()));
+    }
+    assertThat(statuses)
+        .contains(
+            "TRANSFERRED",
+            "WRONG_PHARMACY",
+            "OVERRIDE_DENIED",
+            "NO_PARTIAL_FILL",
+            "COMPLETION_EXISTS");
   }
 
   /** One prescription takes 12,000 requests, and 4,000 in the middle have unknown outcomes. */
@@ -145,14 +174,15 @@ class UnknownOutcomeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 40})
-  void provesHistoriesWithUndoRequests(int undoPercent) throws IOException {
+  @CsvSource({"5, 0", "40, 0", "5, 20"})
+  void provesHistoriesWithUndoRequests(int undoPercent, int optionsPercent) throws IOException {
     for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
       Path file = directory.resolve("trace.jsonl");
       TraceGenerator generator =
           new TraceGenerator(
               new TraceGenerator.Settings(200, 30, TestGenesis.CLIENT_COUNT, 1_000, seed));
       generator.setUndoPercent(undoPercent);
+      generator.setOptionsPercent(optionsPercent);
       generator.writeTrace(file);
       SplittableRandom random = new SplittableRandom(seed);
       List<Delayed> requests = new ArrayList<>();
@@ -189,6 +219,28 @@ class UnknownOutcomeTest {
     assertThat(history.checkHistory(directory, 0, HistoryChecker.DEFAULT_SEARCH_BUDGET))
         .as("seed %d", seed)
         .isEqualTo(new CheckResult());
+  }
+
+  private static Map<String, Object> drawRequestWithOptions(SplittableRandom random) {
+    Map<String, Object> request = drawRequest(random);
+    request.put("quantity", random.nextInt(1, 20) / 4.0);
+    request.put("quantity_per_fill", 8.125);
+    request.put("fills", random.nextInt(2, 9));
+    request.put("min_refill_interval_ms", 100);
+    request.put("valid_for_ms", 1_000);
+    request.put("allows_override", random.nextInt(4) > 0);
+    request.put("to_pharmacy", random.nextInt(2));
+    request.put("claim_id", "c" + random.nextInt(8));
+    if (request.get("op").equals("cancel")) {
+      request.put("op", random.nextBoolean() ? "transfer" : "unassign");
+    }
+    switch (random.nextInt(7)) {
+      case 0, 1 -> request.put("partial_claim_id", "c" + random.nextInt(8));
+      case 2, 3, 4 -> request.put("override_reason", "vacation");
+      case 5 -> request.putAll(Map.of("days_supply", random.nextInt(3), "assigned_pharmacy", 1));
+      default -> {}
+    }
+    return request;
   }
 
   private static Map<String, Object> drawRequest(SplittableRandom random) {

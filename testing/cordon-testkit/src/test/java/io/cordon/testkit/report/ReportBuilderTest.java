@@ -237,7 +237,7 @@ class ReportBuilderTest {
         new HistoryEntry(
             Path.of("history.jsonl"),
             entries.size() + 1,
-            new ModelRequest(ModelRequest.Type.GET, 0, "RX", 0, "", "", 0, null, null),
+            new ModelRequest(ModelRequest.Type.GET, 0, "RX", null),
             atMs,
             atMs * NS,
             (atMs + latencyMs) * NS,

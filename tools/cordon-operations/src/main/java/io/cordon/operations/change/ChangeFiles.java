@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The JSON file that carries an operator change from signer to signer. */
 public final class ChangeFiles {
@@ -142,7 +143,15 @@ public final class ChangeFiles {
   private static String describeKind(OperatorAction action) {
     return action.getActionCase().name().toLowerCase(Locale.ROOT)
         + ClientActions.findClient(action)
-            .map(client -> client.getRevoked() ? ", revoked" : " with " + client.getRolesList())
+            .map(
+                client ->
+                    client.getRevoked()
+                        ? ", revoked"
+                        : " with "
+                            + Stream.concat(
+                                    client.getRolesList().stream(),
+                                    client.getServiceRolesList().stream())
+                                .toList())
             .orElse("");
   }
 

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -83,7 +84,11 @@ public final class DeterminismCheck {
     spec.validateSettings();
     ServiceCodec codec = spec.getCodec();
     Client caller =
-        Client.newBuilder().addRoles(Role.ROLE_REGISTER).addRoles(Role.ROLE_DISPENSE).build();
+        Client.newBuilder()
+            .addRoles(Role.ROLE_REGISTER)
+            .addRoles(Role.ROLE_DISPENSE)
+            .addAllServiceRoles(new TreeSet<>(jar.getService().getRoles()))
+            .build();
     Map<Integer, ObjectState> states = new HashMap<>();
     JsonLines.readLines(
         requestsFile,

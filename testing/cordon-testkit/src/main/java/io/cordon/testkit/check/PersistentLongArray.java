@@ -5,27 +5,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable array of zeros with cheap modified copies, so that a search can keep every state.
  */
-final class PersistentIntArray {
-  static final PersistentIntArray EMPTY = new PersistentIntArray(null, 0);
+final class PersistentLongArray {
+  static final PersistentLongArray EMPTY = new PersistentLongArray(null, 0);
 
   private static final int BRANCH_BITS = 3;
   private static final int BRANCH_COUNT = 1 << BRANCH_BITS;
 
   /** A trie node holds one element. Its children hold the indexes that have further digits. */
   private static final class Node {
-    int value;
+    long value;
     @Nullable Node[] children = new Node[BRANCH_COUNT];
   }
 
   private final @Nullable Node root;
   private final long fingerprint;
 
-  private PersistentIntArray(@Nullable Node root, long fingerprint) {
+  private PersistentLongArray(@Nullable Node root, long fingerprint) {
     this.root = root;
     this.fingerprint = fingerprint;
   }
 
-  int getValue(int index) {
+  long getValue(int index) {
     Node node = root;
     for (int rest = index; rest != 0 && node != null; rest >>>= BRANCH_BITS) {
       node = node.children[rest % BRANCH_COUNT];
@@ -33,8 +33,8 @@ final class PersistentIntArray {
     return node == null ? 0 : node.value;
   }
 
-  PersistentIntArray withValue(int index, int value) {
-    return new PersistentIntArray(
+  PersistentLongArray withValue(int index, long value) {
+    return new PersistentLongArray(
         copyPath(root, index, value),
         fingerprint ^ hashElement(index, getValue(index)) ^ hashElement(index, value));
   }
@@ -52,11 +52,11 @@ final class PersistentIntArray {
     return mixed ^ (mixed >>> 31);
   }
 
-  private static long hashElement(int index, int value) {
+  private static long hashElement(int index, long value) {
     return value == 0 ? 0 : mixHash(mixHash(0, index), value);
   }
 
-  private static Node copyPath(@Nullable Node node, int rest, int value) {
+  private static Node copyPath(@Nullable Node node, int rest, long value) {
     Node copy = new Node();
     if (node != null) {
       copy.value = node.value;
