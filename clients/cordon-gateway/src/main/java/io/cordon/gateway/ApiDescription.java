@@ -59,7 +59,7 @@ public final class ApiDescription {
     }
     DumperOptions options = new DumperOptions();
     options.setSplitLines(false);
-    options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
+    options.setDefaultFlowStyle(DumperOptions.FlowStyle.AUTO);
     // The template ends with its own elements of components.schemas.
     try (InputStream template = ApiDescription.class.getResourceAsStream("openapi.yaml")) {
       return new String(template.readAllBytes(), UTF_8) + new Yaml(options).dump(schemas).indent(4);

@@ -136,6 +136,10 @@ abstract class GatewayFixture implements GatewayBackend, CodecSource {
     return clusterReachable;
   }
 
+  ByteString computeResult(ClientKey key, EncodedRequest encoded) {
+    return ByteString.copyFrom(new byte[] {1, (byte) Status.NOT_FOUND.ordinal()});
+  }
+
   Outcome createOutcome(ClientKey key, EncodedRequest encoded, RequestOptions options) {
     submittingClientIds.add(key.clientId());
     submissions.add(options);
@@ -148,7 +152,7 @@ abstract class GatewayFixture implements GatewayBackend, CodecSource {
             .setSessionId(ByteString.copyFrom(new byte[32]).concat(options.annotation()))
             .setPayload(ByteString.copyFrom(encoded.payload()))
             .build();
-    ByteString result = ByteString.copyFrom(new byte[] {1, (byte) Status.NOT_FOUND.ordinal()});
+    ByteString result = computeResult(key, encoded);
     try {
       VerifiedState state =
           VerifiedState.verifyState(cluster.getIdentity(), null, false, authority.certifyState(1));

@@ -37,7 +37,8 @@ class PrescriptionCodecTest {
   void namesEachMissingOrMistypedField() {
     for (String field : createRegistration().keySet()) {
       double fraction = field.equals("quantity_per_fill") ? 1.0005 : 1.5;
-      for (Object value : Arrays.asList(null, true, List.of(), "", -1, fraction, Double.NaN, 1e30)) {
+      for (Object value :
+          Arrays.asList(null, true, List.of(), "", -1, fraction, Double.NaN, 1e30)) {
         assertInvalid(field, value);
       }
     }

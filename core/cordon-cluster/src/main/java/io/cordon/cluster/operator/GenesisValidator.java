@@ -2,8 +2,8 @@ package io.cordon.cluster.operator;
 
 import com.google.protobuf.ByteString;
 import io.cordon.cluster.state.Placement;
-import io.cordon.protocol.Delegates;
 import io.cordon.protocol.ClientRoles;
+import io.cordon.protocol.Delegates;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.PayloadLimits;
