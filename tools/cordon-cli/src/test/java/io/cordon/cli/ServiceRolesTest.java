@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.cordon.execution.ObjectState;
 import io.cordon.execution.OfflineObject;
+import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ClientRoles;
-import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.proto.Client;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.GlobalState;
@@ -75,7 +75,7 @@ class ServiceRolesTest {
             directory.resolve("change.yaml"), "- update_client: {name: a, " + field + "}"),
         new ChangeReader.CurrentState(
             /* objectCount= */ 1,
-            new ClusterIdentity(genesis).getGenesisRoster(),
+            TestCluster.newBuilder().build().getIdentity().getGenesisRoster(),
             GlobalState.newBuilder().setService(genesis.getService()).build(),
             new TreeMap<>(Map.of(0, genesis.getClients(0)))),
         /* keyDirectory= */ null);

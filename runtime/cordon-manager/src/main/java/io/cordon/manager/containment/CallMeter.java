@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceFailures;
+import io.cordon.manager.jdkhooks.ServiceThread;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,7 +66,7 @@ public final class CallMeter {
   private boolean usesDepthMargin;
   private boolean usesStepMargin;
   private @Nullable Error firstLimitError;
-  private long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+  private long startAllocatedBytes;
   private long remainingSteps = MAX_STEPS;
   private int depth;
   private boolean depthExceeded;
@@ -82,6 +83,7 @@ public final class CallMeter {
     this.containmentVersion = containmentVersion;
     this.isFirstAttempt = isFirstAttempt;
     maxAllocatedBytes = MAX_ALLOCATED_BYTES * (ruleSet == RuleSet.CURRENT ? 1 : REPLAY_FACTOR);
+    startAllocatedBytes = containmentVersion < 2 ? THREADS.getCurrentThreadAllocatedBytes() : 0;
     this.classFailures = classFailures;
   }
 
@@ -94,11 +96,13 @@ public final class CallMeter {
       ScopedValue.CallableOp<T, X> call)
       throws X {
     CallMeter meter = new CallMeter(classFailures, containmentVersion, ruleSet, isFirstAttempt);
+    ServiceThread.setMeter(meter);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
       meter.checkLimits();
       return result;
     } finally {
+      ServiceThread.setMeter(null);
       meter.checkNotDiscarded();
       meter.checkHostFailure();
     }
@@ -144,9 +148,16 @@ public final class CallMeter {
   }
 
   public static void countSteps(int stepCount) {
-    if (CURRENT.isBound()) {
-      CURRENT.get().addSteps(stepCount);
+    if (findCurrentMeter() instanceof CallMeter meter) {
+      meter.addSteps(stepCount);
     }
+  }
+
+  private static @Nullable CallMeter findCurrentMeter() {
+    if (ServiceThread.getMeter() instanceof CallMeter meter) {
+      return meter;
+    }
+    return CURRENT.isBound() ? CURRENT.get() : null;
   }
 
   /** Precedes the allocation of a buffer that exceeds the step limit by itself, inside the JDK. */
@@ -177,10 +188,9 @@ public final class CallMeter {
 
   /** Counts a step and a frame, and returns the frame's depth. */
   public static int enterMethod() {
-    if (!CURRENT.isBound()) {
+    if (!(findCurrentMeter() instanceof CallMeter meter)) {
       return 0;
     }
-    CallMeter meter = CURRENT.get();
     if (meter.depth >= MAX_DEPTH) {
       meter.usesDepthMargin |= meter.hasMargin();
       meter.depthExceeded |= !meter.hasMargin() || meter.depth >= addMargin(MAX_DEPTH);
@@ -190,8 +200,8 @@ public final class CallMeter {
   }
 
   public static void exitMethod(int frameDepth) {
-    if (CURRENT.isBound()) {
-      CURRENT.get().depth = frameDepth - 1;
+    if (findCurrentMeter() instanceof CallMeter meter) {
+      meter.depth = frameDepth - 1;
     }
   }
 

@@ -16,6 +16,7 @@ public final class ServiceThread extends Thread {
   private static final AtomicLong HASH_FAILURE_COUNT = new AtomicLong();
 
   private final List<@Nullable Object> referents = new ArrayList<>();
+  private @Nullable Object meter;
   private long timeMs = DEFAULT_TIME_MS;
   private long monotonicTimeNs;
   private boolean isStringHashOptimized;
@@ -83,6 +84,17 @@ public final class ServiceThread extends Thread {
     if (timeoutNs > 0 && currentThread() instanceof ServiceThread thread) {
       thread.monotonicTimeNs += timeoutNs;
     }
+  }
+
+  /** Caches the meter of the current call, which is faster to read here than in a scoped value. */
+  public static void setMeter(@Nullable Object meter) {
+    if (currentThread() instanceof ServiceThread thread) {
+      thread.meter = meter;
+    }
+  }
+
+  public static @Nullable Object getMeter() {
+    return currentThread() instanceof ServiceThread thread ? thread.meter : null;
   }
 
   public static void setTimeMs(long timeMs) {
