@@ -129,6 +129,8 @@ class QuarantineTest {
     quarantineDomains(RESPONDER, 2_000, 0, 1);
 
     operators.submitChange(revocation);
+    assertThat(new SnapshotReader(driver.machine.createSnapshot().state()).listFormerOperatorKeys())
+        .containsExactly(driver.cluster.getDelegatePublicKey(RESPONDER));
     assertThat(IntStream.range(0, 20).filter(driver.clusterState::isQuarantined))
         .containsExactly(0, 1);
     assertThat(operators.applyChange(createLift(0))).isEmpty();

@@ -44,6 +44,12 @@ public record CertifiedKeys(OperatorPolicy operators, Set<ByteString> retiredKey
         owners.add("operator " + index);
       }
     }
+    if (spec.responders.getPublicKeysList().stream().anyMatch(retiredKeys::contains)) {
+      owners.add("a responder");
+    }
+    if (spec.registrars.getPublicKeysList().stream().anyMatch(retiredKeys::contains)) {
+      owners.add("a registrar");
+    }
     if (!owners.isEmpty()) {
       throw new IllegalArgumentException(
           "the spec has keys that the cluster rotated, removed or excluded: "

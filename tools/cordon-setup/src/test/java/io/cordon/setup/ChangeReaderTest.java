@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,6 +58,45 @@ class ChangeReaderTest {
   void aSplitNamesEitherAnObjectOrAShard(String arguments) {
     assertThatThrownBy(() -> readChange("split_shard: " + arguments))
         .hasMessageContaining("either {object: N} or {shard: N}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'%s'", "['%s']", "{public_keys: ['%s']}", "[{public_key: '%s'}]"})
+  void delegatesAreOneListInAnyNotation(String keys) throws IOException {
+    OperatorChange change = readChange("set_responders: " + keys.replace("%s", KEY));
+    assertThat(change.getActionsList()).hasSize(1);
+    assertThat(change.getActions(0).getSetResponders().getPublicKeysCount()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAnEmptyListRevokesAllDelegates() throws IOException {
+    assertThat(readChange("set_registrars: []").getActions(0).hasSetRegistrars()).isTrue();
+    assertThatThrownBy(() -> readChange("set_registrars:")).hasMessageContaining("line 1");
+    assertThatThrownBy(() -> readChange("lift_quarantine: d01"))
+        .hasMessageContaining("no quarantine has the name d01");
+  }
+
+  @Test
+  void onlyAClusterWithoutASpecGeneratesAResponder() throws IOException {
+    assertThat(genesis.getResponders().getPublicKeysCount()).isEqualTo(1);
+    Path file =
+        Files.writeString(
+            directory.resolve("cluster.yaml"), "{objects: 1, replicas: 4, domains: 4}");
+    assertThat(GenesisBuilder.buildGenesis(SpecReader.readSpec(file)).genesis().hasResponders())
+        .isFalse();
+  }
+
+  @Test
+  void aRestoreRefusesARevokedDelegate() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "{objects: 1, replicas: 4, domains: 4, registrars: ['" + KEY + "']}");
+    ClusterSpec spec = SpecReader.readSpec(file);
+    CertifiedKeys keys =
+        new CertifiedKeys(genesis.getOperators(), Set.copyOf(spec.registrars.getPublicKeysList()));
+    assertThatThrownBy(() -> keys.applyToSpec(spec, /* hasNewOperators= */ false))
+        .hasMessageContaining("a registrar");
   }
 
   @Test

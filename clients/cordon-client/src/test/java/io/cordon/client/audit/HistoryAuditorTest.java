@@ -8,6 +8,7 @@ import io.cordon.protocol.proto.Genesis;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Membership;
+import io.cordon.protocol.proto.Quarantine;
 import io.cordon.protocol.proto.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,28 @@ class HistoryAuditorTest {
     addPurgatory(60_000, false, 9);
     assertThat(listPromises(90_000)).isEmpty();
     assertThat(listPromises(90_001)).containsExactly("P4");
+  }
+
+  @Test
+  void aQuarantinedDomainIsNoSpareAndMustHaveNoReplicaUntilTheEnd() {
+    Quarantine.Builder quarantine = Quarantine.newBuilder().setDomain(4).setEndTimeMs(200_000);
+    addRecord(
+        500,
+        record -> record.getQuarantineChangeBuilder().setQuarantine(quarantine).setStarted(true));
+    addPurgatory(1_000, true, 6, 7);
+    addView(1_000, 0, 2, 4);
+    assertThat(listPromises(100_000)).isEmpty();
+
+    addView(100_000, 0, 2, 4, 9);
+    assertThat(listPromises(100_000)).containsExactly("quarantine");
+    addRecord(
+        199_000,
+        record ->
+            record
+                .getQuarantineChangeBuilder()
+                .setQuarantine(quarantine)
+                .setCause(Cause.CAUSE_EXPIRED));
+    assertThat(listPromises(200_000)).containsExactly("quarantine", "quarantine");
   }
 
   @Test

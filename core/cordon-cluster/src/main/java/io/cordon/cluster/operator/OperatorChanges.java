@@ -21,6 +21,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Purpose;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ChangeFragment;
+import io.cordon.protocol.proto.Delegate;
 import io.cordon.protocol.proto.ExecutionConfig;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorChange;
@@ -245,10 +246,14 @@ public final class OperatorChanges {
   }
 
   /** A restore, which has the state but not the history, refuses these keys. */
-  private void recordFormerKeys(OperatorPolicy newPolicy) {
+  private void recordFormerKeys(OperatorPlan plan) {
     List<ByteString> keys = new ArrayList<>(state.operators.getFormerKeysList());
     keys.addAll(state.operators.getPolicy().getPublicKeysList());
-    keys.removeAll(newPolicy.getPublicKeysList());
+    state.operators.getDelegatesList().stream()
+        .map(Delegate::getPublicKey)
+        .filter(key -> Delegates.findDelegate(plan.delegates.delegates, key).isEmpty())
+        .forEach(keys::add);
+    keys.removeAll(plan.policy.getPublicKeysList());
     state
         .operators
         .clearFormerKeys()
@@ -257,7 +262,7 @@ public final class OperatorChanges {
 
   private void applyPlan(OperatorPlan plan, OperatorChange change) {
     if (state.isEnabled(ProtocolFeature.FORMER_OPERATOR_KEYS)) {
-      recordFormerKeys(plan.policy);
+      recordFormerKeys(plan);
     }
     state.operators.setPolicy(plan.policy).setProtocolVersion(plan.protocolVersion);
     state.operators.clearFrozenShards().addAllFrozenShards(plan.frozenShards.values());

@@ -8,6 +8,7 @@ import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.OperatorAction;
 import io.cordon.protocol.proto.OperatorChange;
+import io.cordon.protocol.proto.SignedOperatorChange;
 import io.cordon.protocol.runtime.EventHandler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,6 +125,11 @@ public final class FaultInjector {
             startQuarantines(meanGapMs);
           }
         });
+  }
+
+  public void sendSignedChange(SignedOperatorChange change) {
+    trace.accept(
+        operatorChanges.sendSignedChange(clusterState.get().getRoster(), change).description());
   }
 
   /** Signs a change with one action and sends it once. */

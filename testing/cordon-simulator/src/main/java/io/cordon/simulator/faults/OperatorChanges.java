@@ -122,7 +122,7 @@ final class OperatorChanges {
     return sendSignedChange(roster, keys.signOperatorChange(change));
   }
 
-  private ActiveFault sendSignedChange(Roster roster, SignedOperatorChange signed) {
+  ActiveFault sendSignedChange(Roster roster, SignedOperatorChange signed) {
     OperatorChange change = signed.getChange();
     int receiverDomain = RandomChoices.drawElement(random, roster.getActiveDomains());
     cluster
