@@ -82,7 +82,7 @@ class DisplacementTest {
 
   @Test
   void purgatoryForComplaintsTakesAHostsSparesAndItsOtherMembersOnlyOnceItIsDown() {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 1);
     driver.runFor(25_000);
     Member late = driver.getMembers(0).getFirst();
     long memberCount = countMembers(late.getHost());
@@ -125,7 +125,7 @@ class DisplacementTest {
   @CsvSource({"10, 1, false", "5, 2, false", "6, 2, true"})
   void aDomainIsLateIfAMajorityEachComplainsAboutAnyTwoOfItsHosts(
       int complainantCount, int hostCount, boolean late) {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 10);
     driver.runFor(25_000);
 
     addDomainComplaints(0, complainantCount, hostCount);
@@ -168,7 +168,7 @@ class DisplacementTest {
   @CsvSource({"1, false, false", "2, true, false", "2, false, true"})
   void aDomainOfOneHostIsLateIfTwoOfItsMembersWithhold(
       int memberCount, boolean slow, boolean late) {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 1);
     driver.runFor(25_000);
     List<Member> members =
         IntStream.range(0, 20)
@@ -192,7 +192,7 @@ class DisplacementTest {
 
   @Test
   void atMostFDomainsAreLateAtOnce() {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 10);
     driver.runFor(25_000);
 
     IntStream.range(0, 10).forEach(domain -> addDomainComplaints(domain, 6, 2));
@@ -203,7 +203,7 @@ class DisplacementTest {
 
   @Test
   void oneSlowDomainKeepsItsMembersAndStaysOutOfPurgatory() {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 10);
     driver.runFor(25_000);
 
     addDomainComplaints(0, 6, 2, /* slow= */ true);
@@ -220,7 +220,7 @@ class DisplacementTest {
 
   @Test
   void everyGroupGetsAQuorumOutsideTheSlowDomainsWithoutAPurgatory() {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(10, 10).setObjects(20, 4));
+    driver = createCluster(/* hostsPerDomain= */ 10);
     driver.runFor(25_000);
     long blockedCount = countGroupsBlockedByFirstDomains(3);
     assertThat(blockedCount).isPositive();
@@ -232,6 +232,15 @@ class DisplacementTest {
     assertThat(driver.runUntil(() -> countGroupsBlockedByFirstDomains(3) > 0, 260_000))
         .isGreaterThan(230_000);
     driver.runUntil(() -> countGroupsBlockedByFirstDomains(3) == blockedCount, 60_000);
+  }
+
+  /** Five copies include no correct quorum, so complaints have more effects than a substitution. */
+  private static LogDriver createCluster(int hostsPerDomain) {
+    return new LogDriver(
+        TestCluster.newBuilder()
+            .setParameters(LogDriver.createCopyParameters(5))
+            .setDomains(10, hostsPerDomain)
+            .setObjects(20, 4));
   }
 
   private long countGroupsBlockedByFirstDomains(int domainCount) {

@@ -11,12 +11,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Seven domains of three hosts. Domain 0 has its members on the hosts 1 and 2. */
+/**
+ * Seven domains of three hosts, without learners. Domain 0 has its members on the hosts 1 and 2.
+ */
 class HostComplaintsTest {
   private static final int SHARD_COUNT = 20;
 
   private final LogDriver driver =
-      new LogDriver(TestCluster.newBuilder().setDomains(7, 3).setObjects(SHARD_COUNT, 5));
+      new LogDriver(
+          TestCluster.newBuilder()
+              .setParameters(LogDriver.createCopyParameters(5))
+              .setDomains(7, 3)
+              .setObjects(SHARD_COUNT, 5));
 
   @BeforeEach
   void waitForGracePeriod() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Complaints about a member that is late but delivers. Seven of 13 domains are a majority. */
 class SlowComplaintsTest {
-  private LogDriver driver = LogDriver.startGroup(13, 1, 7);
+  private LogDriver driver = LogDriver.startGroupWithLearners(13, 1, 7, 1);
 
   @Test
   void aMajorityThatIncludesASlowComplaintDisplacesWithoutPurgatory()

@@ -47,7 +47,10 @@ class SlowDomainTest {
   private static LogDriver startCluster(int domainCount) {
     LogDriver driver =
         new LogDriver(
-            TestCluster.newBuilder().setDomains(domainCount, 4).setObjects(SHARD_COUNT, 4));
+            TestCluster.newBuilder()
+                .setParameters(LogDriver.createCopyParameters(Math.min(5, domainCount)))
+                .setDomains(domainCount, 4)
+                .setObjects(SHARD_COUNT, 4));
     driver.runFor(25_000);
     return driver;
   }

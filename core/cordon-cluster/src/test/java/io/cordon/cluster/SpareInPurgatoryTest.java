@@ -15,7 +15,11 @@ class SpareInPurgatoryTest {
   private static final int SHARD_COUNT = 10;
 
   private final LogDriver driver =
-      new LogDriver(TestCluster.newBuilder().setDomains(10, 1).setObjects(SHARD_COUNT, 9));
+      new LogDriver(
+          TestCluster.newBuilder()
+              .setParameters(LogDriver.createCopyParameters(9))
+              .setDomains(10, 1)
+              .setObjects(SHARD_COUNT, 9));
 
   @Test
   void theOnlySpareDomainReplacesAConvictedReplicaWithinThirtySeconds() {

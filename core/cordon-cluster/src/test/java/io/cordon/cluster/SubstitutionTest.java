@@ -104,22 +104,55 @@ class SubstitutionTest {
   }
 
   @Test
-  void complaintsReturnWithTheMember() {
-    driver.runUntil(() -> driver.clusterState.getActiveTimeMs() % 16_000 < 100, 17_000);
-    driver.addComplaints(member, 20);
-    reportUnresponsive(member.getDomain());
-    driver.runUntil(() -> !isMember(member), 200);
-    driver.runUntil(() -> isMember(member), 11_000);
+  void complaintsOfEveryDomainAboutEveryMemberOnlySubstitute() {
+    List<Member> members = driver.getMembers(0);
+    members.forEach(other -> driver.addComplaints(other, 40));
+    driver.runFor(300);
+    assertThat(driver.getMemberDomains(0))
+        .containsExactlyInAnyOrderElementsOf(domains.subList(7, 14));
 
-    driver.getPayload(39).addComplaintReplicaIds(member.getReplicaId());
-    driver.applyCommit();
+    driver.runUntil(() -> members.stream().allMatch(this::isMember), 110_000);
 
-    assertThat(driver.getPurgatoryHosts()).containsExactly(member.getHost());
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(driver.getRemovalCauses())
+        .containsOnly(Cause.CAUSE_SUBSTITUTED, Cause.CAUSE_DISPLACED);
+    assertThat(Placements.listNewCandidates(driver, firstRecord)).isEmpty();
+  }
+
+  @Test
+  void aLearnerWithinItsBackoffOnlyReplacesAMemberThatIsLateBeyondAPause() {
+    driver = LogDriver.startGroupWithLearners(7, 1, 5, 1);
+    List<Member> members = driver.getMembers(0);
+    complainAboutBlocking(members.get(0), 7);
+    driver.runFor(6_000);
+    complainAboutBlocking(members.get(1), 7);
+    driver.runFor(1_000);
+    assertThat(isMember(members.get(1))).isTrue();
+
+    driver.addComplaints(members.get(1), 7);
+    driver.runFor(300);
+
+    assertThat(isMember(members.get(0))).isTrue();
+    assertThat(isMember(members.get(1))).isFalse();
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+  }
+
+  @Test
+  void aDomainWhoseBlocksAreTwoSecondsLateKeepsItsMember() {
+    driver.roundLags.put(member.getDomain(), 20L);
+    driver.runFor(20_000);
+
+    assertThat(driver.getRemovalCauses()).isEmpty();
   }
 
   @Test
   void aMemberInPurgatoryIsRemovedAndNotDemoted() {
-    driver = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(2, 5));
+    driver =
+        new LogDriver(
+            TestCluster.newBuilder()
+                .setParameters(LogDriver.createCopyParameters(7))
+                .setDomains(10, 1)
+                .setObjects(2, 6));
     driver.orderBatch(0);
     driver.orderBatch(1);
     driver.runFor(5_000);
@@ -129,15 +162,15 @@ class SubstitutionTest {
             .findFirst()
             .orElseThrow();
     Member other = Views.findByHost(driver.getMembers(1), shared.getHost());
-    driver.addComplaints(shared, 7);
+    driver.addComplaints(shared, 10);
     driver.applyCommit();
     assertThat(driver.getPurgatoryHosts()).containsExactly(shared.getHost());
     assertThat(driver.getMembers(1)).contains(other);
 
-    complainAboutBlocking(other, 7);
+    complainAboutBlocking(other, 10);
     driver.applyCommit();
 
-    assertThat(driver.getMembers(1)).hasSize(5);
+    assertThat(driver.getMembers(1)).hasSize(6);
     assertThat(driver.clusterState.getPlacedShards(shared.getHost()).cardinality()).isZero();
   }
 

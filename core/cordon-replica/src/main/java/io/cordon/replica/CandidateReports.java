@@ -135,7 +135,7 @@ final class CandidateReports {
     int domain = context.clusterState.getRoster().getDomainOf(context.localHost);
     if (group.getCandidatesCount() == 0
         || Views.hasQuorum(group.getView())
-        || WitnessSelection.selectWitness(context.clusterState, domain, shard)
+        || WitnessSelection.selectEndorser(context.clusterState, domain, shard)
             != context.localHost) {
       return;
     }

@@ -105,7 +105,9 @@ public final class ReplicaHost {
         new Witness(
             context.probes,
             outputs::sendOrderQuery,
-            encoding -> context.outbox.getPayload().addComplaintReplicaIds(encoding));
+            encoding -> context.outbox.getPayload().addComplaintReplicaIds(encoding),
+            shard ->
+                replicas.findHolder(shard) instanceof Replica copy ? copy.execution.getLagMs() : 0);
   }
 
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */

@@ -67,7 +67,7 @@ record HostileProposer(AttackContext attack) {
     Roster roster = attack.getView().getRoster();
     ByteString message = EndorsementMessage.newBuilder().addProposals(batch).build().toByteString();
     roster.getActiveDomains().stream()
-        .map(domain -> WitnessSelection.selectWitness(attack.getView(), domain, view.getShard()))
+        .map(domain -> WitnessSelection.selectEndorser(attack.getView(), domain, view.getShard()))
         .filter(host -> Views.findByHost(view.getMembersList(), host) == null)
         .sorted(Comparator.comparing(attack::isCorrectHost))
         .limit(roster.getMaxFaulty() + 2L - Views.getQuorum(view))

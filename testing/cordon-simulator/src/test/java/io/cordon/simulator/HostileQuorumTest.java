@@ -403,7 +403,7 @@ class HostileQuorumTest {
   private static List<SimulatedHost> listCorrectEndorsers(AttackScript script) {
     LocalClusterState state = script.simulation.getClusterState();
     return state.getRoster().getActiveDomains().stream()
-        .map(domain -> WitnessSelection.selectWitness(state, domain, 0))
+        .map(domain -> WitnessSelection.selectEndorser(state, domain, 0))
         .filter(host -> script.isCorrectHost(host) && !Views.isPlacedOn(state.getGroup(0), host))
         .map(script.simulation.cluster::getHost)
         .toList();

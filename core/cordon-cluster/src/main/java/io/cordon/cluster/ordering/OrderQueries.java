@@ -92,11 +92,15 @@ public final class OrderQueries {
   }
 
   private static void addTally(GroupState group, Vote vote, ShardStatus.Builder status) {
-    if (findTally(group, new VoteTallies.Key(vote)) instanceof VoteTallies.Tally tally) {
+    VoteTallies.Key key = new VoteTallies.Key(vote);
+    if (findTally(group, key) instanceof VoteTallies.Tally tally) {
       status.addTallies(
           OpenTally.newBuilder()
               .setBatch(vote)
               .setVoterMask(tally.voterMask())
+              .setVoterCount(
+                  Long.bitCount(tally.voterMask())
+                      + group.tallies.collectStorageDomains(key).cardinality())
               .setFirstCommitIndex(tally.firstCommitIndex()));
     }
   }

@@ -339,6 +339,7 @@ public final class Ordering {
         && hasRoomForCheckpoint(group)
         && (ConfirmedHolders.needsCheckpoint(group)
             || DepartingHosts.needsCheckpoint(group)
+            || Candidates.needsCheckpoint(state, group)
             || state.getLogTimeMs() - chain.lastCheckpointLogTimeMs >= intervalMs + delayMs)) {
       orderCheckpoint(group);
     }

@@ -96,14 +96,6 @@ record Demand(
         && state.getActiveMs() - record.getLastHeardMs() > state.timeouts.maxLagMs;
   }
 
-  /** Returns whether the host's domain is unresponsive, or has reported that the host is. */
-  static boolean isUnresponsiveHost(ClusterState state, int host) {
-    HostRecord.Builder record = state.hosts.get(host);
-    return isUnresponsive(state, state.roster.getDomainOf(host))
-        || (state.getActiveMs() < record.getUnresponsiveEndMs()
-            && state.getActiveMs() >= record.getGraceEndMs());
-  }
-
   /**
    * Returns whether each urgent vacancy and unresponsive member has a candidate that advances in an
    * eligible domain.

@@ -144,9 +144,13 @@ final class LearnerPlanner {
   BitSet planLearners(GroupState group, Demand demand, List<Integer> lowerDomains, int moveCount) {
     int configuredCount = state.getCopyCount(group) - group.placement.getTargetCount();
     int earlyCount = configuredCount == 0 ? 0 : demand.unresponsiveCount();
+    int suspectedCount =
+        demand.suspectedCount() > 0 && !Candidates.hasCorrectQuorum(state, group)
+            ? demand.suspectedCount()
+            : 0;
     int learnerCount =
         Math.max(
-            Math.max(configuredCount, earlyCount + demand.suspectedCount()),
+            Math.max(configuredCount, earlyCount + suspectedCount),
             countLearnersForOverdueFill(group));
     // Where the responsive learners can replace the unresponsive members, a silence starts no
     // transfer.

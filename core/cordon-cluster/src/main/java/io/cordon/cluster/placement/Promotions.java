@@ -107,9 +107,12 @@ final class Promotions {
         waiting.add(learner);
       } else if (isLagging(learner)) {
         lagging.add(learner);
-      } else if (mayJoin(
-          group, learner, Demand.computeDemand(state, group), /* awaitedCount= */ 0)) {
-        promoteCandidate(group, learner, ranking);
+      } else {
+        Demand demand = Demand.computeDemand(state, group);
+        if (mayJoin(group, learner, demand, /* awaitedCount= */ 0)
+            && (demand.vacancyCount() > 0 || isPrompt(learner))) {
+          promoteCandidate(group, learner, ranking);
+        }
       }
     }
     lagging.sort(Comparator.comparingLong(CandidateRecord.Builder::getReportedHeight).reversed());
@@ -138,11 +141,16 @@ final class Promotions {
             && Demand.isWithholding(state, member));
   }
 
-  /** Returns the learners that may replace a member without an offence, by rank. */
+  /**
+   * Returns the learners that may replace a member without an offence: the prompt ones by rank, the
+   * others, and then those within their backoff by its end.
+   */
   List<CandidateRecord.Builder> listSubstitutes(GroupState group) {
     List<Removal> removals = state.changes.viewChanges.getOrDefault(group.shard, List.of());
+    long nowMs = state.getActiveMs();
     return listPromotableLearners(group, Penalties.rankDomains(state, group)).stream()
-        .filter(learner -> !isLagging(learner) && !isWaiting(group, learner))
+        .filter(
+            learner -> !ReturnBackoffs.isSuspended(state, group, learner.getMember().getDomain()))
         .filter(learner -> group.findMemberInDomain(learner.getMember().getDomain()) == null)
         // A replica changes its role at most once in a commit.
         .filter(
@@ -150,6 +158,13 @@ final class Promotions {
                 removals.stream()
                     .noneMatch(
                         removal -> removal.getMember().getHost() == learner.getMember().getHost()))
+        .sorted(
+            Comparator.<CandidateRecord.Builder>comparingLong(
+                    learner ->
+                        Math.max(
+                            nowMs, ReturnBackoffs.getEndMs(group, learner.getMember().getDomain())))
+                .thenComparing(this::isLagging)
+                .thenComparing(learner -> !isPrompt(learner)))
         .toList();
   }
 
@@ -161,14 +176,21 @@ final class Promotions {
       if (!Candidates.isComplete(learner)) {
         filling.add(learner);
       } else if (isPromotable(group, learner)
-          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))) {
+          && (isVacancyOverdue(group)
+              || filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better)))) {
         learners.add(learner);
       }
     }
     return learners;
   }
 
-  private boolean isWaiting(GroupState group, CandidateRecord.Builder learner) {
+  /** No vacancy waits for a better-ranked transfer beyond {@link #RESERVED_ATTEMPT_COUNT}. */
+  private boolean isVacancyOverdue(GroupState group) {
+    return state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && group.placement.getMissedAttemptCount() >= RESERVED_ATTEMPT_COUNT;
+  }
+
+  boolean isWaiting(GroupState group, CandidateRecord.Builder learner) {
     return ReturnBackoffs.isWaiting(state, group, learner.getMember().getDomain());
   }
 
@@ -193,14 +215,20 @@ final class Promotions {
         && !Penalties.isIneligible(state, group, domain);
   }
 
-  /** A learner that lags sends no join, so the group waits for one only during the attempt. */
+  /** A learner that is behind sends no join, so the group waits for one only during the attempt. */
   private boolean hasMissedJoin(CandidateRecord.Builder learner) {
     return state.isEnabled(ProtocolFeature.SUBSTITUTION)
         && learner.getState() == State.OVERDUE
-        && isLagging(learner);
+        && (isLagging(learner) || !learner.hasJoin());
   }
 
-  private boolean isLagging(CandidateRecord.Builder learner) {
+  /** Returns whether the complete {@code learner} reports about as soon as a quorum of holders. */
+  private boolean isPrompt(CandidateRecord.Builder learner) {
+    return !state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        || learner.getCaughtUpMs() >= state.getActiveMs() - state.timeouts.maxLagMs / 4;
+  }
+
+  boolean isLagging(CandidateRecord.Builder learner) {
     return Candidates.isComplete(learner)
         && learner.getCaughtUpMs() < state.getActiveMs() - joins.getMaxLagMs();
   }

@@ -12,7 +12,8 @@ import io.cordon.cluster.state.Timeouts;
  */
 final class ReturnBackoffs {
   /**
-   * A member that has blocked its group first waits four times as long, and then quadruples that.
+   * A member that witnesses have found late first waits four times as long, and then quadruples
+   * that.
    */
   private static final int BLOCKING_DOUBLINGS = 2;
 
@@ -33,28 +34,17 @@ final class ReturnBackoffs {
             .setLevel(level)
             .setStartMs(nowMs)
             .setEndMs(nowMs + Timeouts.doubleDuration(state.timeouts.observationMs, level - 1))
-            .setMember(member.toRecord())
             .build());
-  }
-
-  /** Gives a new member the complaints about its domain's substituted one that have not lapsed. */
-  static void restoreComplaints(ClusterState state, GroupState group, MemberState member) {
-    if (group.backoffs.get(member.domain) instanceof ReturnBackoff backoff) {
-      long periodMs = state.timeouts.complaintPeriodMs;
-      long periodCount = state.getActiveMs() / periodMs - backoff.getStartMs() / periodMs;
-      MemberState former = new MemberState(backoff.getMember());
-      if (periodCount == 0) {
-        member.complaints.or(former.complaints);
-        member.previousComplaints.or(former.previousComplaints);
-      } else if (periodCount == 1) {
-        member.previousComplaints.or(former.complaints);
-      }
-      member.slowComplaints.or(former.slowComplaints);
-    }
   }
 
   static boolean isWaiting(ClusterState state, GroupState group, int domain) {
     return state.getActiveMs() < getEndMs(group, domain);
+  }
+
+  /** Even as the last resort, a substituted member stays a learner for attemptMs. */
+  static boolean isSuspended(ClusterState state, GroupState group, int domain) {
+    return group.backoffs.get(domain) instanceof ReturnBackoff backoff
+        && state.getActiveMs() < backoff.getStartMs() + state.timeouts.attemptMs;
   }
 
   static long getEndMs(GroupState group, int domain) {

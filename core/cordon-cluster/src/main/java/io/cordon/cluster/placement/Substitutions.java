@@ -1,11 +1,15 @@
 package io.cordon.cluster.placement;
 
 import io.cordon.cluster.proto.CandidateRecord;
+import io.cordon.cluster.proto.DomainRecord;
+import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.Cause;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -14,7 +18,7 @@ import java.util.List;
  * data, so it need not wait out a pause. It needs a fact in the log or a majority of witnesses, so
  * hostile domains can substitute only their own members.
  */
-final class Substitutions {
+public final class Substitutions {
   private final ClusterState state;
   private final ViewChanges viewChanges;
   private final Promotions promotions;
@@ -26,33 +30,70 @@ final class Substitutions {
   }
 
   /** The members of a disputed or frozen shard stay, because its learners have the same fault. */
+  public static boolean isSuspended(ClusterState state, GroupState group) {
+    return state.isFrozen(group) || !group.checkpoints.listDisputedHeights().isEmpty();
+  }
+
   void substituteMembers(GroupState group) {
     if (!state.isEnabled(ProtocolFeature.SUBSTITUTION)) {
       return;
     }
     List<MemberState> members =
         group.members.stream()
-            .filter(member -> isBlocking(member) || Demand.isUnresponsiveHost(state, member.host))
+            .filter(member -> isLate(member) || isBlocking(member) || isUnresponsive(member))
             .filter(member -> !Demand.isLeaving(state, member))
             .sorted(Comparator.comparingInt(member -> -group.getRank(member.domain)))
             .toList();
-    if (members.isEmpty()
-        || state.isFrozen(group)
-        || !group.checkpoints.listDisputedHeights().isEmpty()) {
+    if (members.isEmpty() || isSuspended(state, group)) {
       return;
     }
-    List<CandidateRecord.Builder> learners =
-        promotions.listSubstitutes(group).stream().filter(this::isRecentlyHeard).toList();
-    for (int index = 0; index < Math.min(members.size(), learners.size()); index++) {
-      MemberState member = members.get(index);
-      ReturnBackoffs.recordSubstitution(state, group, member, isBlocking(member));
-      if (viewChanges.canDemote(group, member)) {
-        viewChanges.demoteMember(group, member, Cause.CAUSE_SUBSTITUTED);
-      } else {
-        viewChanges.removeMember(group, member, Cause.CAUSE_DISPLACED);
+    List<CandidateRecord.Builder> learners = new ArrayList<>(promotions.listSubstitutes(group));
+    learners.removeIf(learner -> !isRecentlyHeard(learner));
+    for (MemberState member : members) {
+      for (CandidateRecord.Builder learner : learners) {
+        if (maySubstitute(group, member, learner)) {
+          substituteMember(group, member, learner);
+          learners.remove(learner);
+          break;
+        }
       }
-      viewChanges.promoteCandidate(group, learners.get(index));
     }
+  }
+
+  /**
+   * A learner within its backoff only replaces a member that is late beyond a pause, and one that
+   * lags only a member that delivers nothing.
+   */
+  private boolean maySubstitute(
+      GroupState group, MemberState member, CandidateRecord.Builder learner) {
+    return (!promotions.isWaiting(group, learner) || isLate(member))
+        && (!promotions.isLagging(learner) || member.uncappedLevel == ComplaintLevel.PURGATORY);
+  }
+
+  private static boolean isLate(MemberState member) {
+    return member.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE);
+  }
+
+  private void substituteMember(
+      GroupState group, MemberState member, CandidateRecord.Builder learner) {
+    ReturnBackoffs.recordSubstitution(state, group, member, isLate(member) || isBlocking(member));
+    if (viewChanges.canDemote(group, member)) {
+      viewChanges.demoteMember(group, member, Cause.CAUSE_SUBSTITUTED);
+    } else {
+      viewChanges.removeMember(group, member, Cause.CAUSE_DISPLACED);
+    }
+    viewChanges.promoteCandidate(group, learner);
+  }
+
+  /** A domain whose late blocks still arrive may lag by the suspicion timeout. */
+  private boolean isUnresponsive(MemberState member) {
+    long nowMs = state.getActiveMs();
+    HostRecord.Builder host = state.hosts.get(member.host);
+    DomainRecord.Builder domain = state.domains.get(member.domain);
+    return (Demand.isUnresponsive(state, member.domain)
+            && (nowMs - domain.getLastBlockMs() > state.timeouts.maxLagMs
+                || nowMs - domain.getLastHeardMs() > state.timeouts.suspicionMs))
+        || (nowMs < host.getUnresponsiveEndMs() && nowMs >= host.getGraceEndMs());
   }
 
   private boolean isBlocking(MemberState member) {

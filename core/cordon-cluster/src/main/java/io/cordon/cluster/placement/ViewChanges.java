@@ -259,7 +259,6 @@ public final class ViewChanges {
     if (state.isEnabled(ProtocolFeature.DRAIN_DELAY)) {
       group.members.getLast().earliestDrainMs = state.getActiveMs() + state.timeouts.observationMs;
     }
-    ReturnBackoffs.restoreComplaints(state, group, group.members.getLast());
     markTried(group, member.getDomain());
     state.changes.markViewChanged(group);
   }

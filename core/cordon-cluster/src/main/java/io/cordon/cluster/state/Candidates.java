@@ -65,6 +65,37 @@ public final class Candidates {
   }
 
   /**
+   * Returns whether the shard has learners, and its holders include a correct quorum whichever f
+   * domains are hostile. A new cluster's learners count while they load the initial state.
+   */
+  public static boolean hasCorrectQuorum(ClusterState state, GroupState group) {
+    if (!state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        || state.getCopyCount(group) <= group.placement.getTargetCount()) {
+      return false;
+    }
+    int learnerCount = 0;
+    for (CandidateRecord.Builder candidate : group.candidates) {
+      boolean loading = candidate.getPlacedMs() == 0 && candidate.getState() != State.EXPIRED;
+      boolean addsDomain = group.findMemberInDomain(candidate.getMember().getDomain()) == null;
+      learnerCount += addsDomain && (isComplete(candidate) || loading) ? 1 : 0;
+    }
+    return learnerCount > 0
+        && group.members.size() + learnerCount >= state.roster.getMaxFaulty() + group.getQuorum();
+  }
+
+  /**
+   * Returns whether a witness finds the group blocked, and it has stopped ordering since its last
+   * checkpoint. The reports then show which learners run, before any substitutes for a member.
+   */
+  public static boolean needsCheckpoint(ClusterState state, GroupState group) {
+    long minAgeMs = state.timeouts.maxLagMs / 4;
+    return group.members.stream().anyMatch(member -> state.getActiveMs() < member.blockingEndMs)
+        && group.chain.getHeight() > group.chain.lastCheckpointHeight
+        && group.chain.findByHeight(group.chain.getHeight()) instanceof OrderedBatch last
+        && state.getLogTimeMs() - last.logTimeMs >= minAgeMs;
+  }
+
+  /**
    * From its last join's checkpoint on, the candidate reports every checkpoint, as a member does.
    */
   public static void recordCompleteCopy(

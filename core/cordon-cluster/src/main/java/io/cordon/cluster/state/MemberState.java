@@ -36,6 +36,9 @@ public final class MemberState {
   /** Whether {@link #blockingComplaints} are enough for a substitution. */
   public boolean blocking;
 
+  /** In a shard whose complaints only cause substitutions, the level before that cap. */
+  public ComplaintLevel uncappedLevel;
+
   /** The last checkpoint height that the replica has reported, or that its join named. */
   public long reportedHeight;
 
@@ -67,6 +70,7 @@ public final class MemberState {
     blockingComplaints = BitSet.valueOf(record.getBlockingComplaints().asReadOnlyByteBuffer());
     blockingEndMs = record.getBlockingEndMs();
     blocking = record.getBlocking();
+    uncappedLevel = ComplaintLevel.values()[record.getUncappedLevel()];
     complaintLevel = ComplaintLevel.values()[record.getComplaintLevel()];
   }
 
@@ -86,6 +90,7 @@ public final class MemberState {
         .setBlockingComplaints(ByteString.copyFrom(blockingComplaints.toByteArray()))
         .setBlockingEndMs(blockingEndMs)
         .setBlocking(blocking)
+        .setUncappedLevel(uncappedLevel.ordinal())
         .setComplaintLevel(complaintLevel.ordinal())
         .build();
   }

@@ -1,5 +1,7 @@
 package io.cordon.cluster.suspicion;
 
+import io.cordon.cluster.placement.Substitutions;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
@@ -15,6 +17,11 @@ import java.util.function.Function;
 /**
  * Counts the domains whose witnesses have found a member late. Active time is divided into periods,
  * and a complaint counts in its own period and the next, so it needs one bit and no deadline.
+ *
+ * <p>In a shard whose holders include a correct quorum, complaints only cause substitutions. No
+ * witness can tell a saturated host from one that withholds, and a purgatory or a transfer would
+ * add to the load. Other shards may need a new copy, and so have the further {@link ComplaintLevel
+ * levels}.
  */
 public final class Complaints {
   /** One failed or slow host never makes its domain late. */
@@ -234,6 +241,7 @@ public final class Complaints {
 
   /** Suspected members become displaceable if the others are no quorum. */
   private void setLevels(GroupState group, List<ComplaintLevel> levels) {
+    boolean onlySubstitutes = Candidates.hasCorrectQuorum(state, group);
     int timelyCount = 0;
     for (int index = 0; index < levels.size(); index++) {
       if (!levels.get(index).isAtLeast(ComplaintLevel.DISPLACE)
@@ -249,6 +257,13 @@ public final class Complaints {
           && !level.isAtLeast(ComplaintLevel.DISPLACE)) {
         level = ComplaintLevel.DISPLACE;
       }
+      member.uncappedLevel = onlySubstitutes ? level : ComplaintLevel.NONE;
+      if (member.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE)) {
+        // A member that cannot become a learner needs a vacancy.
+        boolean needsVacancy =
+            state.hosts.get(member.host).hasPurgatory() || Substitutions.isSuspended(state, group);
+        level = needsVacancy ? ComplaintLevel.DISPLACE : ComplaintLevel.SUBSTITUTE;
+      }
       state.changes.placementRequired |= level != member.complaintLevel;
       member.complaintLevel = level;
     }
@@ -260,7 +275,8 @@ public final class Complaints {
     Arrays.setAll(complainantsByHost, _ -> new BitSet());
     for (GroupState group : state.groups) {
       for (MemberState member : group.members) {
-        if (!member.complaints.isEmpty() || !member.previousComplaints.isEmpty()) {
+        if ((!member.complaints.isEmpty() || !member.previousComplaints.isEmpty())
+            && !Candidates.hasCorrectQuorum(state, group)) {
           complainantsByHost[member.host].or(selector.apply(member));
         }
       }
@@ -297,7 +313,8 @@ public final class Complaints {
     }
     int[] memberCounts = new int[state.domains.size()];
     for (GroupState group : state.groups) {
-      if (group.findMemberInDomain(domain) instanceof MemberState member) {
+      if (group.findMemberInDomain(domain) instanceof MemberState member
+          && !Candidates.hasCorrectQuorum(state, group)) {
         getWithholdingComplainants(member).stream()
             .forEach(complainant -> memberCounts[complainant]++);
       }

@@ -50,7 +50,9 @@ public final class OverdueReports {
     if (ownHeights.isEmpty() || ownHeights.lastEntry().getValue() != ownHeight) {
       ownHeights.put(activeTimeMs, ownHeight);
     }
-    if (!(ownHeights.floorEntry(activeTimeMs - delayMs) instanceof Map.Entry<Long, Long> due)) {
+    // A learner substitutes for a silent host after 1 s, so only a pause must pass without a probe.
+    long waitMs = group.getCompleteLearnersCount() > 0 ? delayMs / 2 : delayMs;
+    if (!(ownHeights.floorEntry(activeTimeMs - waitMs) instanceof Map.Entry<Long, Long> due)) {
       return List.of();
     }
     ownHeights.headMap(due.getKey()).clear();

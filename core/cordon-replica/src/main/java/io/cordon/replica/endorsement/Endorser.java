@@ -178,7 +178,7 @@ public final class Endorser {
     LocalClusterState state = context.clusterState;
     return Endorsements.isRequired(state, getView(shard))
         && state.getRoster().isActiveHost(context.localHost)
-        && WitnessSelection.selectWitness(
+        && WitnessSelection.selectEndorser(
                 state, state.getRoster().getDomainOf(context.localHost), shard)
             == context.localHost;
   }
@@ -224,7 +224,7 @@ public final class Endorser {
           .forEach(expectedSenders::set);
     } else {
       state.getRoster().getActiveDomains().stream()
-          .map(domain -> WitnessSelection.selectWitness(state, domain, shard))
+          .map(domain -> WitnessSelection.selectEndorser(state, domain, shard))
           .filter(state.getRoster()::isActiveHost)
           .forEach(expectedSenders::set);
     }

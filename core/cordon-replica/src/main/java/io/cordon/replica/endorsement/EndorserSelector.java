@@ -83,7 +83,7 @@ final class EndorserSelector {
     for (Iterator<Integer> domains = rankDomains(role.getGroup().getView()).iterator();
         domains.hasNext() && hosts.size() < count; ) {
       int domain = domains.next();
-      int host = WitnessSelection.selectWitness(context.clusterState, domain, role.getShard());
+      int host = WitnessSelection.selectEndorser(context.clusterState, domain, role.getShard());
       if (!askedHosts.contains(host) && !context.clusterState.isQuarantined(host)) {
         boolean hasLearner =
             role.getHolders().stream().anyMatch(holder -> holder.getDomain() == domain);

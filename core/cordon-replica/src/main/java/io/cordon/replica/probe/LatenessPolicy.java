@@ -25,6 +25,13 @@ final class LatenessPolicy {
   private final LatenessBuckets silenceBuckets;
 
   /**
+   * The time for which headers have exceeded their margin. It holds the time in which a member
+   * whose service hangs can say so, and hardly leaks, so that answers just within the allowance
+   * fill it too.
+   */
+  private final LatenessBuckets headerBuckets;
+
+  /**
    * By shard, the active time until which a complaint has used up most of the tolerance. Otherwise
    * members could withhold in turn, each for a whole pause.
    */
@@ -37,6 +44,14 @@ final class LatenessPolicy {
         new LatenessBuckets((1 + CATCH_UP_FACTOR) * maxSilenceMs, /* leakDivisor= */ 4);
     longTermBuckets = new LatenessBuckets(suspicionMs * 4, /* leakDivisor= */ 64);
     silenceBuckets = new LatenessBuckets(maxSilenceMs, /* leakDivisor= */ 4);
+    headerBuckets = new LatenessBuckets(suspicionMs * 3 / 16, /* leakDivisor= */ 32);
+  }
+
+  /**
+   * Adds {@code delayMs}, and returns whether the member of {@code domain} should be substituted.
+   */
+  boolean addHeaderDelay(int shard, int domain, long delayMs, long activeTimeMs) {
+    return headerBuckets.addLateness(shard, domain, delayMs, activeTimeMs);
   }
 
   /**

@@ -179,31 +179,43 @@ final class Probe {
    * can fetch it from them.
    */
   long getReplyOverdueMs(long extensionMs) {
-    return getReplyOverdueMs(extensionMs, /* headerMarginMs= */ 0);
-  }
-
-  /**
-   * Returns whether the member should yield to a learner if it blocks its group. A header has twice
-   * the margin of a vote, in which a member whose service hangs can say so.
-   */
-  boolean isSubstitutionDue(long extensionMs) {
-    long marginMs = clock.getSubstitutionMarginMs();
-    return getReplyOverdueMs(extensionMs, marginMs) >= marginMs;
-  }
-
-  private long getReplyOverdueMs(long extensionMs, long headerMarginMs) {
-    long excessMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
+    long excessMs = getExcessMs(extensionMs);
     long overdueMs = 0;
     for (VoteItem item : votes.values()) {
       overdueMs = Math.max(overdueMs, clock.getRecordOverdueMs(item.start().addTime(excessMs)));
     }
     for (HeaderItem item : headers.values()) {
-      overdueMs =
-          Math.max(
-              overdueMs,
-              clock.getMessageOverdueMs(item.start().addTime(excessMs + headerMarginMs)));
+      overdueMs = Math.max(overdueMs, clock.getMessageOverdueMs(item.start().addTime(excessMs)));
     }
     return overdueMs;
+  }
+
+  /**
+   * Returns whether the member lacks a vote for one of {@code batchDigests} beyond its allowance.
+   * The proposer on {@code localHost} has waited for the stall delay, and so adds only a margin.
+   */
+  boolean lacksVote(Set<ByteString> batchDigests, long extensionMs, int localHost) {
+    for (ByteString digest : batchDigests) {
+      if (votes.get(digest) instanceof VoteItem item) {
+        ProbeClock.Instant start = item.start().addTime(getExcessMs(extensionMs));
+        if (item.requesterHost() == localHost
+            ? clock.getAgeMs(start) >= clock.getVoteMarginMs()
+            : clock.isRecordLate(start)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a header has been demanded for longer than its margin. */
+  boolean lacksHeader(long extensionMs) {
+    long marginMs = clock.getHeaderMarginMs() + getExcessMs(extensionMs);
+    return headers.values().stream().anyMatch(item -> clock.getAgeMs(item.start()) > marginMs);
+  }
+
+  private long getExcessMs(long extensionMs) {
+    return Math.max(0, extensionMs - clock.getGapAllowanceMs());
   }
 
   /**

@@ -80,9 +80,18 @@ final class ProbeClock {
     return 24 * allowanceMs;
   }
 
-  /** Returns by how much a vote must be overdue before a learner substitutes for its member. */
-  long getSubstitutionMarginMs() {
+  /** Returns how long a member may take for a header without delaying its group. */
+  long getHeaderMarginMs() {
     return allowanceMs / 2;
+  }
+
+  /** Returns how long after its stall a proposer waits for a vote that other holders have cast. */
+  long getVoteMarginMs() {
+    return allowanceMs / 5;
+  }
+
+  long getAgeMs(Instant start) {
+    return now.timeMs() - start.timeMs();
   }
 
   Instant getNow() {

@@ -14,7 +14,7 @@ import java.util.Set;
 public final class RequesterBudget {
   private static final long URGENCY_LIFETIME_MS = 500;
 
-  private static final long BROADCAST_INTERVAL_MS = 2_000;
+  private static final long BROADCAST_INTERVAL_MS = 1_000;
 
   /**
    * A host's shards share the rate of this many. A slow member stalls a whole copyset, and probes

@@ -26,18 +26,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A witness's probes and handovers for one shard. */
 final class ShardWitness {
+  /** Why a learner would serve the group better than a member. */
+  enum Delay {
+    NONE,
+
+    /** Fewer than q members are prompt, and a header of this one exceeds its margin. */
+    HEADER,
+
+    /** The same for a vote that enough other holders have cast. */
+    VOTE,
+
+    /** A report exceeds its allowance. */
+    REPORT
+  }
+
   /**
-   * A member whose oldest demanded item exceeds its allowance by {@code overdueMs}.
-   *
-   * @param blocking whether a vote or header of it is late, and fewer than q members are on time
-   * @param substitutionDue whether it has been blocking for longer than the margin
+   * A member with a {@code delay}, or whose oldest item exceeds its allowance by {@code overdueMs}.
    */
-  record LateMember(
-      MemberStatus status, long overdueMs, boolean blocking, boolean substitutionDue) {}
+  record LateMember(MemberStatus status, long overdueMs, Delay delay) {}
 
   private final int shard;
   private final ProbeContext context;
@@ -187,6 +198,7 @@ final class ShardWitness {
     // Late votes and headers harm nobody while q others answer, and a replacement only adds load.
     long delayingCount = status.getMembersList().stream().filter(this::delaysRequests).count();
     boolean blocked = status.getMembersCount() - delayingCount < status.getQuorum();
+    Map<Long, Delay> delays = findDelays(status);
     List<LateMember> lateMembers = new ArrayList<>();
     Map<Long, Probe> probes = new TreeMap<>(probesByReplica);
     probesByReplica.clear();
@@ -197,15 +209,14 @@ final class ShardWitness {
               .mapToLong(item -> item.getVoterOverdueMs(member, clock.getCrashAllowanceMs()))
               .max()
               .orElse(0);
-      long blockingMs = 0;
-      boolean substitutionDue = false;
+      Delay delay = delays.getOrDefault(replicaId, Delay.NONE);
       if (probes.get(replicaId) instanceof Probe probe) {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
-        overdueMs = Math.max(overdueMs, probe.getReportOverdueMs(member, extensionMs));
-        blockingMs = blocked ? probe.getReplyOverdueMs(extensionMs) : 0;
-        substitutionDue = blocked && probe.isSubstitutionDue(extensionMs);
-        overdueMs = Math.max(overdueMs, blockingMs);
+        long reportOverdueMs = probe.getReportOverdueMs(member, extensionMs);
+        delay = reportOverdueMs > 0 && delay != Delay.VOTE ? Delay.REPORT : delay;
+        overdueMs = Math.max(overdueMs, reportOverdueMs);
+        overdueMs = Math.max(overdueMs, blocked ? probe.getReplyOverdueMs(extensionMs) : 0);
         // A complaint about a late domain's member has no effect, so the probe only relays.
         boolean redundant =
             context.clusterState().isInLateDomain(member.getMember().getHost())
@@ -214,11 +225,42 @@ final class ShardWitness {
           probesByReplica.put(replicaId, probe);
         }
       }
-      if (overdueMs > 0 && !member.getInGracePeriod()) {
-        lateMembers.add(new LateMember(member, overdueMs, blockingMs > 0, substitutionDue));
+      if ((overdueMs > 0 || delay != Delay.NONE) && !member.getInGracePeriod()) {
+        lateMembers.add(new LateMember(member, overdueMs, delay));
       }
     }
     return lateMembers;
+  }
+
+  /**
+   * Returns the delays of votes and headers by replica id, if the other members are no quorum. A
+   * vote counts only once f + 1 holders have cast it, or all but f, so that a load which slows
+   * every holder substitutes none.
+   */
+  private Map<Long, Delay> findDelays(ShardStatus status) {
+    int maxFaulty = context.getRoster().getMaxFaulty();
+    long holderCount = Views.countCompleteCopies(context.clusterState().getGroup(shard));
+    Set<ByteString> batchDigests =
+        status.getTalliesList().stream()
+            .filter(
+                tally -> tally.getVoterCount() >= Math.min(maxFaulty + 1, holderCount - maxFaulty))
+            .map(tally -> tally.getBatch().getBatchDigest())
+            .collect(Collectors.toSet());
+    Map<Long, Delay> delays = new TreeMap<>();
+    int promptCount = 0;
+    for (MemberStatus member : status.getMembersList()) {
+      long replicaId = member.getMember().getReplicaId();
+      Probe probe = probesByReplica.get(replicaId);
+      long extensionMs = getExtensionMs(member, status);
+      if (probe != null && probe.lacksVote(batchDigests, extensionMs, context.host().host())) {
+        delays.put(replicaId, Delay.VOTE);
+      } else if (probe != null && probe.lacksHeader(extensionMs)) {
+        delays.put(replicaId, Delay.HEADER);
+      } else if (!delaysRequests(member)) {
+        promptCount++;
+      }
+    }
+    return promptCount < status.getQuorum() ? delays : Map.of();
   }
 
   /** A late domain's member has no lasting probe, and must not shield other late members. */

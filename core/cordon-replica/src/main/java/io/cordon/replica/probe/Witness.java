@@ -10,6 +10,7 @@ import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.ShardStatus;
 import io.cordon.protocol.runtime.Metrics;
+import io.cordon.replica.probe.ShardWitness.Delay;
 import io.cordon.replica.probe.ShardWitness.LateMember;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeRequest;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
@@ -34,6 +36,7 @@ public final class Witness {
   private final ProbeContext context;
   private final Consumer<OrderQuery> querySender;
   private final LongConsumer complaintSender;
+  private final IntToLongFunction executionLagMs;
   private final ProbeClock clock;
 
   private final LatenessPolicy policy;
@@ -52,9 +55,19 @@ public final class Witness {
   private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
 
-  /** {@code complaintSender} submits an encoded {@link Complaint} to the log. */
+  /** From then on, the first request of a probe does not wait for the next poll. */
+  private long nextEarlyQueryMs = Long.MIN_VALUE;
+
+  /**
+   * @param complaintSender submits an encoded {@link Complaint} to the log
+   * @param executionLagMs gives the lag of this host's holder of a shard, or 0 if it has none
+   */
   public Witness(
-      ProbeContext context, Consumer<OrderQuery> querySender, LongConsumer complaintSender) {
+      ProbeContext context,
+      Consumer<OrderQuery> querySender,
+      LongConsumer complaintSender,
+      IntToLongFunction executionLagMs) {
+    this.executionLagMs = executionLagMs;
     this.context = context;
     this.querySender = querySender;
     this.complaintSender = complaintSender;
@@ -91,7 +104,13 @@ public final class Witness {
         && context.getRoster().isActiveHost(context.host().host())
         && WitnessSelection.isWitness(context.clusterState(), context.host().host(), shard)
         && budget.tryChargeRequest(host, request)) {
-      shards.computeIfAbsent(shard, this::createShardWitness).acceptRequest(host, request);
+      ShardWitness witness = shards.computeIfAbsent(shard, this::createShardWitness);
+      boolean wasActive = witness.isActive();
+      witness.acceptRequest(host, request);
+      if (!wasActive && context.getNowMs() >= nextEarlyQueryMs) {
+        nextEarlyQueryMs = context.getNowMs() + QUERY_TIMEOUT_MS;
+        sendQuery();
+      }
     }
   }
 
@@ -143,14 +162,17 @@ public final class Witness {
   private void chargeLateness(int shard, LateMember late, long lateMs, long activeTimeMs) {
     MemberStatus status = late.status();
     Member member = status.getMember();
-    latenessCounter.accept(1);
-    context.requesterBudget().setLate(shard, true);
+    if (late.overdueMs() > 0) {
+      latenessCounter.accept(1);
+      context.requesterBudget().setLate(shard, true);
+    }
     // Answers wait in a saturated witness's queues, so it relies on what the log shows.
     if (context.isSaturated() && !status.getStoppedVoting()) {
       return;
     }
-    if (late.blocking()) {
-      reportBlocking(shard, late);
+    reportDelay(shard, late, lateMs, activeTimeMs);
+    if (late.overdueMs() == 0) {
+      return;
     }
     int domain = member.getDomain();
     if (status.getDomainLagging()) {
@@ -173,11 +195,23 @@ public final class Witness {
     }
   }
 
-  /** A substitution is no sanction and moves no data, so it has no tolerance for a pause. */
-  private void reportBlocking(int shard, LateMember late) {
-    context.requesterBudget().recordBlocking(shard, context.getNowMs());
-    Complaint complaint = Complaint.createAboutBlocking(late.status().getMember().getReplicaId());
-    if (late.substitutionDue()
+  /**
+   * A substitution is no sanction and moves no data, so it has no tolerance for a pause. A holder
+   * that is behind judges no header, so that a load which slows every holder substitutes none.
+   */
+  private void reportDelay(int shard, LateMember late, long delayMs, long activeTimeMs) {
+    Member member = late.status().getMember();
+    if (late.delay() == Delay.NONE
+        || (late.delay() == Delay.HEADER
+            && executionLagMs.applyAsLong(shard) > clock.getHeaderMarginMs())) {
+      return;
+    }
+    if (late.delay() != Delay.REPORT) {
+      context.requesterBudget().recordBlocking(shard, context.getNowMs());
+    }
+    Complaint complaint = Complaint.createAboutBlocking(member.getReplicaId());
+    if ((late.delay() != Delay.HEADER
+            || policy.addHeaderDelay(shard, member.getDomain(), delayMs, activeTimeMs))
         && context.clusterState().getGroup(shard).getCompleteLearnersCount() > 0
         && submittedComplaints.putIfAbsent(complaint.replicaId(), clock.getNow()) == null) {
       complaintSender.accept(complaint.encodeComplaint());

@@ -2,6 +2,7 @@ package io.cordon.replica.probe;
 
 import io.cordon.protocol.LocalClusterState;
 import io.cordon.protocol.Roster;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.PurgatoryEntry;
 import java.util.ArrayList;
@@ -14,10 +15,20 @@ public final class WitnessSelection {
   private WitnessSelection() {}
 
   /**
-   * Returns the witness of {@code shard} in the active {@code domain}. A member is its domain's
-   * witness, because it has the group's data and connections already.
+   * Returns the witness of {@code shard} in the active {@code domain}. A member or complete learner
+   * is its domain's witness, because it has the group's data and connections already.
    */
   public static int selectWitness(LocalClusterState clusterState, int domain, int shard) {
+    for (Member holder : Views.listHolders(clusterState.getGroup(shard))) {
+      if (holder.getDomain() == domain) {
+        return holder.getHost();
+      }
+    }
+    return selectEndorser(clusterState, domain, shard);
+  }
+
+  /** Returns the member in the active {@code domain}, or else a host that no learner affects. */
+  public static int selectEndorser(LocalClusterState clusterState, int domain, int shard) {
     for (Member member : clusterState.getGroup(shard).getView().getMembersList()) {
       if (member.getDomain() == domain) {
         return member.getHost();
@@ -63,6 +74,7 @@ public final class WitnessSelection {
   public static boolean isWitness(LocalClusterState clusterState, int host, int shard) {
     int domain = clusterState.getRoster().getDomainOf(host);
     return selectWitness(clusterState, domain, shard) == host
+        || selectEndorser(clusterState, domain, shard) == host
         || selectOutsideWitness(clusterState, domain, shard) == host;
   }
 
