@@ -1,5 +1,6 @@
 package io.cordon.replica;
 
+import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.runtime.Storage;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.transfer.JoinRequester;
@@ -43,20 +44,20 @@ final class ProgressReporter {
                 .filter(ProgressReporter::isReplaying)
                 .map(copy -> copy.role.getReplicaId())
                 .toList());
-    List<Long> replicaIds =
+    List<Join> reports =
         replicas.listCopies().stream()
             .filter(copy -> copy.role.isCandidate() && !replicas.isRepeatedTransfer(copy))
             .filter(copy -> !copy.loader.failsRepeatedly())
             .filter(copy -> copy.loader.isDownloading() ? receivesChunks : isCatchingUp(copy))
-            .map(copy -> copy.role.getReplicaId())
+            .map(ProgressReporter::createReport)
             .toList();
     Storage logStorage = context.environment.getLogStorage();
     Storage snapshotStorage = context.environment.getSnapshotStorage();
-    if (!replicaIds.isEmpty() && !syncing && logStorage.isWritable()) {
+    if (!reports.isEmpty() && !syncing && logStorage.isWritable()) {
 
       // No candidate becomes ready on a host whose syncs do not complete.
       syncing = true;
-      logStorage.sync(() -> snapshotStorage.sync(() -> submitReports(replicaIds)));
+      logStorage.sync(() -> snapshotStorage.sync(() -> submitReports(reports)));
     }
   }
 
@@ -83,10 +84,16 @@ final class ProgressReporter {
     return true;
   }
 
-  private void submitReports(List<Long> replicaIds) {
+  /** The height tells the log that the candidate needs no transfer slot. */
+  private static Join createReport(Replica copy) {
+    return Join.newBuilder()
+        .setReplicaId(copy.role.getReplicaId())
+        .setHeight(copy.execution.hasState() ? copy.execution.getExecutedHeight() : 0)
+        .build();
+  }
+
+  private void submitReports(List<Join> reports) {
     syncing = false;
-    for (long replicaId : replicaIds) {
-      context.outbox.getPayload().addJoinsBuilder().setReplicaId(replicaId);
-    }
+    context.outbox.getPayload().addAllJoins(reports);
   }
 }

@@ -139,7 +139,7 @@ final class Replica implements ExecutionPipeline.Listener {
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
     headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
-    compactor = new Compactor(context, role, store, checkpoints);
+    compactor = new Compactor(context, role, store, checkpoints, execution::getStateBytes);
   }
 
   void applyUpdate(Group group, GroupUpdate update) {

@@ -356,7 +356,7 @@ final class ReplicaSet {
     Group group = context.clusterState.getGroup(shard);
     Replica reusable =
         getCopies(shard).stream()
-            .filter(RetirementPolicy::isReusable)
+            .filter(RetirementPolicy::isWorthReusing)
             .max(Comparator.comparingLong(copy -> copy.execution.getExecutedHeight()))
             .orElse(null);
     if (reusable == null) {
@@ -370,6 +370,7 @@ final class ReplicaSet {
     int shard = copy.role.getShard();
     LOG.info("Replica {} of shard {} reuses a retired copy", replicaId, shard);
     copy.role.rebindId(replicaId, context.clusterState.getCommitIndex());
+    copy.fetcher.restartRequests();
     copy.applyUpdate(context.clusterState.getGroup(shard), createHeadUpdate(shard));
   }
 

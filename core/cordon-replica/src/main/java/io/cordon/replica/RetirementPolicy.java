@@ -18,6 +18,9 @@ final class RetirementPolicy {
   /** Beyond this many heights, a transfer is faster than a replay. */
   private static final long MAX_REUSE_GAP_HEIGHTS = 4096;
 
+  /** For a state of this size, a replay is worth an attempt, and has a limit eight times higher. */
+  private static final long MIN_LARGE_STATE_BYTES = 4L << 20;
+
   /** Bounds the state of retired copies that can no longer follow the order. */
   private static final long MAX_ABANDONED_BYTES = 256L << 20;
 
@@ -55,6 +58,19 @@ final class RetirementPolicy {
 
   /** Returns whether a new candidate can continue from this retired copy instead of a transfer. */
   static boolean isReusable(Replica copy) {
+    return canReplay(copy, MAX_REUSE_GAP_HEIGHTS) && !lacksHistory(copy, CANDIDATE_STALL_MS);
+  }
+
+  /**
+   * Holders serve no history to a host outside their group, but may have kept it for its return.
+   */
+  static boolean isWorthReusing(Replica copy) {
+    return copy.getStateBytes() >= MIN_LARGE_STATE_BYTES && !mayBeOnlySource(copy)
+        ? canReplay(copy, 8 * MAX_REUSE_GAP_HEIGHTS)
+        : isReusable(copy);
+  }
+
+  private static boolean canReplay(Replica copy, long maxGapHeights) {
     long checkpointHeight = copy.role.getLatestCheckpoint().getHeight();
     long storedHeight = copy.order.getLastHeight() - copy.batches.getMissingHeights().size();
     return copy.role.hasGroup()
@@ -65,8 +81,8 @@ final class RetirementPolicy {
         && !lacksState(copy)
         && copy.checkpoints.getFirstDisputed() == null
         && !copy.role.hasVoidOrigin()
-        && checkpointHeight - storedHeight <= MAX_REUSE_GAP_HEIGHTS
-        && !isStuck(copy, CANDIDATE_STALL_MS);
+        && checkpointHeight - storedHeight <= maxGapHeights
+        && !cannotExecute(copy, CANDIDATE_STALL_MS);
   }
 
   /**

@@ -193,10 +193,6 @@ class CorrectHostSanctionTest {
 
   /** The faults of the scenario {@code pauses-under-attack}, with three objects. */
   @Test
-  @ExpectedFailure(
-      reason =
-          "While hostile members withhold, a pause of 2 s counts as a correct member's lateness",
-      messagePattern = "causes of removals of correct members.*CAUSE_COMPLAINTS")
   void pausesUnderAttackDisplaceNoCorrectMember() {
     String behavior = "slow+valid-flood+withhold-data+withhold-replies";
     AttackScript script =

@@ -76,7 +76,7 @@ class SlowHostsTest {
           simulation.runForMs(6_000);
           assertThat(listRemovals())
               .extracting(Removal::getCause)
-              .containsExactly(Cause.CAUSE_COMPLAINTS);
+              .containsExactly(Cause.CAUSE_SUBSTITUTED);
           assertThat(listMemberHosts()).doesNotContain(host);
           simulation.cluster.getNetwork().removeFilter(filter);
         });

@@ -115,8 +115,14 @@ public final class HostSelector {
     int attemptCount = urgent ? URGENT_TRANSFER_ATTEMPTS : BACKGROUND_TRANSFER_ATTEMPTS;
     long ageMs = state.getActiveMs() - candidate.getPlacedMs();
     return !candidate.getLoaded()
+        && !isReplayingLearner(candidate)
         && (ageMs < attemptCount * state.timeouts.attemptMs
             || (ageMs < state.timeouts.transferSlotMs && isAdvancingLearner(candidate)));
+  }
+
+  /** A replay costs its sources little. A false claim only starts further paced transfers. */
+  private static boolean isReplayingLearner(CandidateRecord.Builder candidate) {
+    return candidate.getState() == CandidateRecord.State.SPARE && candidate.getReplaying();
   }
 
   boolean isAdvancingLearner(CandidateRecord.Builder candidate) {
@@ -135,7 +141,7 @@ public final class HostSelector {
       // A host downloads in turn, so further transfers add no load.
       boolean queued = transferCounts[host] > 1 && state.isEnabled(ProtocolFeature.LEARNERS);
       backgroundCount += urgent || queued ? 0 : 1;
-    } else if (isAdvancingLearner(candidate)
+    } else if ((isAdvancingLearner(candidate) && !isReplayingLearner(candidate))
         || (urgent && !candidate.getLoaded() && Demand.isAdvancing(state, candidate))) {
       // A false report occupies only its own host, and none of the budget.
       transferCounts[host]++;

@@ -25,9 +25,13 @@ public final class Joins {
     this.state = state;
   }
 
-  /** A join that has only its replica id says that the candidate is not ready, but advances. */
+  /**
+   * A join that has only its replica id says that the candidate is not ready, but advances. From
+   * protocol version 6 it also has the executed height, once the candidate has a state.
+   */
   public static boolean isProgressReport(Join join) {
-    return join.equals(Join.newBuilder().setReplicaId(join.getReplicaId()).build());
+    return join.equals(
+        Join.newBuilder().setReplicaId(join.getReplicaId()).setHeight(join.getHeight()).build());
   }
 
   /** Returns whether the join, of a candidate of {@code domain}, was recorded and can admit it. */
@@ -41,7 +45,11 @@ public final class Joins {
     if (candidate == null) {
       return false;
     }
-    if (isProgressReport(join) && state.isEnabled(ProtocolFeature.CANDIDATE_PROGRESS)) {
+    boolean replaying = join.getHeight() != 0;
+    if (isProgressReport(join)
+        && state.isEnabled(
+            replaying ? ProtocolFeature.REPAIR_BY_NEED : ProtocolFeature.CANDIDATE_PROGRESS)) {
+      candidate.setReplaying(replaying);
       Candidates.recordProgress(state, candidate);
       Candidates.extendTransfer(state, candidate);
       return false;

@@ -184,6 +184,14 @@ final class Promotions {
     return learners;
   }
 
+  /** A host that has just left purgatory has usually restarted, and still compiles its code. */
+  private boolean isCold(CandidateRecord.Builder candidate) {
+    long releaseMs = state.hosts.get(candidate.getMember().getHost()).getLastReleaseMs();
+    return state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && releaseMs > 0
+        && state.getActiveMs() < releaseMs + state.timeouts.purgatoryMs;
+  }
+
   /** No vacancy waits for a better-ranked transfer beyond {@link #RESERVED_ATTEMPT_COUNT}. */
   private boolean isVacancyOverdue(GroupState group) {
     return state.isEnabled(ProtocolFeature.SUBSTITUTION)
@@ -266,6 +274,7 @@ final class Promotions {
                     vacancyCount > 0
                         || (!needsEveryCopy(group)
                             && !isWaiting(group, spare)
+                            && !isCold(spare)
                             && (spare.getLoaded()
                                 || !state.isEnabled(ProtocolFeature.REPAIR_BY_NEED))
                             && selectDisplaced(group, spare, ranking) != null))
@@ -292,6 +301,7 @@ final class Promotions {
     // block again.
     return !needsEveryCopy(group)
         && !isWaiting(group, candidate)
+        && !isCold(candidate)
         && (!isReturning(group, candidate)
             || state.getActiveMs() >= group.placement.getNextReturnMs());
   }

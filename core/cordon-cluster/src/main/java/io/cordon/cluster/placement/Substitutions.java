@@ -3,6 +3,7 @@ package io.cordon.cluster.placement;
 import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.HostRecord;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
@@ -29,8 +30,26 @@ public final class Substitutions {
     this.promotions = promotions;
   }
 
+  /**
+   * Returns whether {@code timelyCount} members are a quorum with the learners that still report
+   * and have no backoff. Otherwise more than f holders have failed, as in a partition, and the
+   * shard needs new copies.
+   */
+  public static boolean canRestoreQuorum(ClusterState state, GroupState group, int timelyCount) {
+    long learnerCount =
+        group.candidates.stream()
+            .filter(learner -> Candidates.isFurtherHolder(group, learner))
+            .filter(
+                learner ->
+                    state.getActiveMs() < learner.getLastReportMs() + state.timeouts.progressMs)
+            .filter(
+                learner -> !ReturnBackoffs.isWaiting(state, group, learner.getMember().getDomain()))
+            .count();
+    return timelyCount + learnerCount >= group.getQuorum() && !isSuspended(state, group);
+  }
+
   /** The members of a disputed or frozen shard stay, because its learners have the same fault. */
-  public static boolean isSuspended(ClusterState state, GroupState group) {
+  private static boolean isSuspended(ClusterState state, GroupState group) {
     return state.isFrozen(group) || !group.checkpoints.listDisputedHeights().isEmpty();
   }
 

@@ -66,7 +66,7 @@ public final class Candidates {
 
   /**
    * Returns whether the shard has learners, and its holders include a correct quorum whichever f
-   * domains are hostile. A new cluster's learners count while they load the initial state.
+   * domains are hostile.
    */
   public static boolean hasCorrectQuorum(ClusterState state, GroupState group) {
     if (!state.isEnabled(ProtocolFeature.SUBSTITUTION)
@@ -75,12 +75,20 @@ public final class Candidates {
     }
     int learnerCount = 0;
     for (CandidateRecord.Builder candidate : group.candidates) {
-      boolean loading = candidate.getPlacedMs() == 0 && candidate.getState() != State.EXPIRED;
-      boolean addsDomain = group.findMemberInDomain(candidate.getMember().getDomain()) == null;
-      learnerCount += addsDomain && (isComplete(candidate) || loading) ? 1 : 0;
+      learnerCount += isFurtherHolder(group, candidate) ? 1 : 0;
     }
     return learnerCount > 0
         && group.members.size() + learnerCount >= state.roster.getMaxFaulty() + group.getQuorum();
+  }
+
+  /**
+   * Returns whether {@code candidate} has a copy in a domain without a member. A new cluster's
+   * learners count while they load the initial state.
+   */
+  public static boolean isFurtherHolder(GroupState group, CandidateRecord.Builder candidate) {
+    return (isComplete(candidate)
+            || (candidate.getPlacedMs() == 0 && candidate.getState() != State.EXPIRED))
+        && group.findMemberInDomain(candidate.getMember().getDomain()) == null;
   }
 
   /**

@@ -259,9 +259,9 @@ public final class Complaints {
       }
       member.uncappedLevel = onlySubstitutes ? level : ComplaintLevel.NONE;
       if (member.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE)) {
-        // A member that cannot become a learner needs a vacancy.
         boolean needsVacancy =
-            state.hosts.get(member.host).hasPurgatory() || Substitutions.isSuspended(state, group);
+            state.hosts.get(member.host).hasPurgatory()
+                || !Substitutions.canRestoreQuorum(state, group, timelyCount);
         level = needsVacancy ? ComplaintLevel.DISPLACE : ComplaintLevel.SUBSTITUTE;
       }
       state.changes.placementRequired |= level != member.complaintLevel;

@@ -55,7 +55,10 @@ public final class Witness {
   private long queriedCommitIndex;
   private long nextQueryMs = Long.MIN_VALUE;
 
-  /** From then on, the first request of a probe does not wait for the next poll. */
+  /**
+   * From then on, the first request that can lead to a substitution does not wait for the next
+   * poll.
+   */
   private long nextEarlyQueryMs = Long.MIN_VALUE;
 
   /**
@@ -107,7 +110,7 @@ public final class Witness {
       ShardWitness witness = shards.computeIfAbsent(shard, this::createShardWitness);
       boolean wasActive = witness.isActive();
       witness.acceptRequest(host, request);
-      if (!wasActive && context.getNowMs() >= nextEarlyQueryMs) {
+      if (!wasActive && hasLearner(shard) && context.getNowMs() >= nextEarlyQueryMs) {
         nextEarlyQueryMs = context.getNowMs() + QUERY_TIMEOUT_MS;
         sendQuery();
       }
@@ -212,10 +215,14 @@ public final class Witness {
     Complaint complaint = Complaint.createAboutBlocking(member.getReplicaId());
     if ((late.delay() != Delay.HEADER
             || policy.addHeaderDelay(shard, member.getDomain(), delayMs, activeTimeMs))
-        && context.clusterState().getGroup(shard).getCompleteLearnersCount() > 0
+        && hasLearner(shard)
         && submittedComplaints.putIfAbsent(complaint.replicaId(), clock.getNow()) == null) {
       complaintSender.accept(complaint.encodeComplaint());
     }
+  }
+
+  private boolean hasLearner(int shard) {
+    return context.clusterState().getGroup(shard).getCompleteLearnersCount() > 0;
   }
 
   /** Only a new commit advances the clock or shows a vote. */

@@ -57,6 +57,10 @@ public final class SnapshotStore {
     }
   }
 
+  public boolean isDiskLow() {
+    return hostPages.pressure.isLow();
+  }
+
   static @Nullable SnapshotManifest readManifest(Storage storage, long partition) {
     ByteString bytes = storage.get(createManifestKey(partition));
     return bytes == null ? null : Messages.parseTrusted(SnapshotManifest.parser(), bytes);

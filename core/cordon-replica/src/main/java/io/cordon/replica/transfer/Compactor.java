@@ -10,6 +10,7 @@ import io.cordon.replica.store.ReplicaRole;
 import io.cordon.replica.store.ReplicaStore;
 import io.cordon.replica.store.SnapshotStore;
 import io.cordon.replica.store.StateVersions;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps one copy's disk and memory flat. A snapshot is never above the oldest listed checkpoint,
@@ -34,9 +35,16 @@ public final class Compactor {
   private final CheckpointTracker checkpoints;
   private final SnapshotStore snapshots;
   private final StateVersions versions;
+  private final LongSupplier stateBytes;
+  private final HistoryRetention retention = new HistoryRetention();
 
   public Compactor(
-      ReplicaContext context, ReplicaRole role, ReplicaStore store, CheckpointTracker checkpoints) {
+      ReplicaContext context,
+      ReplicaRole role,
+      ReplicaStore store,
+      CheckpointTracker checkpoints,
+      LongSupplier stateBytes) {
+    this.stateBytes = stateBytes;
     this.context = context;
     this.role = role;
     order = store.order;
@@ -63,7 +71,15 @@ public final class Compactor {
         && context.environment.getSnapshotStorage().isWritable()) {
       versions.advanceSnapshot(Math.min(oldest.getHeight(), maxSnapshotHeight));
     }
-    pruneHistory(Math.min(oldest.getHeight(), releasedHeight));
+    if (!retention.updateRetention(
+            role.getGroup(),
+            context.clusterState.getGlobalState(),
+            order,
+            stateBytes.getAsLong(),
+            context.getNowMs())
+        || snapshots.isDiskLow()) {
+      pruneHistory(Math.min(oldest.getHeight(), releasedHeight));
+    }
   }
 
   /** Returns whether a replay from the newest version starts under a configuration that is old. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.OrderQuery;
 import io.cordon.replica.host.ReplicaContext;
+import io.cordon.replica.host.TransferPacer.Priority;
 import io.cordon.replica.probe.ProbedCopy;
 import io.cordon.replica.proto.HistoryRequest;
 import io.cordon.replica.proto.TransferMessage;
@@ -33,7 +34,7 @@ public final class HistoryFetcher {
   private static final long RETRY_MS = 100;
   private static final long MAX_RETRY_MS = 1_000;
   private static final long CLAIM_DELAY_MS = 700;
-  private static final int SATURATED_WINDOW_KIB = 256;
+  private static final int SMALL_WINDOW_KIB = 256;
   private static final int FULL_REQUEST_COUNT = 2;
 
   private static final long STALLED_REQUEST_INTERVAL_MS = 250;
@@ -81,6 +82,12 @@ public final class HistoryFetcher {
     gapAttemptCount = 0;
     gapRetryAtMs = Long.MIN_VALUE;
     resetStall();
+  }
+
+  /** Call it when the copy gets an id, because sources then serve what they have refused. */
+  public void restartRequests() {
+    attempts.clear();
+    recordEntriesFrom(preferredHost);
   }
 
   public void resetStall() {
@@ -204,7 +211,8 @@ public final class HistoryFetcher {
     int index = 0;
     for (Map.Entry<ByteString, Long> missing : batches.getMissingHeights().entrySet()) {
       if (index++ == MAX_DIGESTS_PER_REQUEST
-          || (totalKib >= SATURATED_WINDOW_KIB && context.load.isSaturated())) {
+          || (totalKib >= SMALL_WINDOW_KIB
+              && (context.load.isSaturated() || isBackgroundReplay()))) {
         return;
       }
       totalKib += order.getPosition(missing.getValue()).entry.getBatchKib();
@@ -221,6 +229,11 @@ public final class HistoryFetcher {
         claimMissing.accept(missing.getValue());
       }
     }
+  }
+
+  /** A source reads each reply from its disk between its own requests. */
+  private boolean isBackgroundReplay() {
+    return role.isCandidate() && !role.isHolder() && !Priority.getPriority(role).fillsVacancy();
   }
 
   private long getRetryTimeMs(int attemptCount) {
