@@ -67,7 +67,7 @@ class AttributionTest {
 
   @Test
   void aSoleHostThatWithholdsIsListedAndOneThatHasCrashedIsNot() {
-    driver = LogDriver.startGroup(10, 1, 7);
+    driver = LogDriver.startGroupWithLearners(10, 1, 7, /* learnerCount= */ 0);
     Member withholder = driver.getMembers(0).get(0);
     Member crashed = driver.getMembers(0).get(1);
     driver.addComplaints(withholder, 10);

@@ -3,6 +3,9 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.fixtures.TestCluster;
+import io.cordon.prescriptions.PrescriptionService;
+import io.cordon.protocol.proto.Genesis;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,10 +16,13 @@ class HolderReturnTest {
 
   private final RankedCluster cluster =
       new RankedCluster(
-          RankedCluster.createBuilder(10, 5)
-              .customizeGenesis(
-                  genesis ->
-                      PreloadedState.preloadFirstObject(genesis, PreloadedState.getLargeRoot())),
+          TestCluster.newBuilder()
+              .setDomains(10, 1)
+              .setObjects(2, 5)
+              .setShardCount(1)
+              .setServiceRevision(PrescriptionService.REVISION)
+              .setParameters(RankedCluster.PARAMETERS)
+              .customizeGenesis(HolderReturnTest::configureObjects),
           IntStream.empty());
 
   @Test
@@ -47,5 +53,11 @@ class HolderReturnTest {
           cluster.assertNoFailureSince(0);
         });
     assertThat(StagedAttack.listSanctionedHosts(cluster.simulation)).containsOnly(0, 6);
+  }
+
+  private static void configureObjects(Genesis.Builder genesis) {
+    List<Integer> ranking = IntStream.range(0, 10).boxed().toList();
+    genesis.getObjectsBuilderList().forEach(object -> object.addAllPinnedDomains(ranking));
+    PreloadedState.preloadFirstObject(genesis, PreloadedState.getLargeRoot());
   }
 }

@@ -184,10 +184,13 @@ final class Promotions {
     return learners;
   }
 
-  /** A host that has just left purgatory has usually restarted, and still compiles its code. */
+  /**
+   * A host that has just left purgatory has usually restarted, and still compiles its code. It
+   * could not propose the requests of a listed shard's many objects.
+   */
   private boolean isCold(CandidateRecord.Builder candidate) {
     long releaseMs = state.hosts.get(candidate.getMember().getHost()).getLastReleaseMs();
-    return state.isEnabled(ProtocolFeature.SUBSTITUTION)
+    return state.cluster.hasObjectDirectories()
         && releaseMs > 0
         && state.getActiveMs() < releaseMs + state.timeouts.purgatoryMs;
   }
