@@ -144,6 +144,8 @@ public enum ProtocolFeature {
   DELEGATES(6),
   /** The global state lists the domains that misbehave without proof. */
   ATTRIBUTION(6),
+  /** A new epoch keeps the demotions of the log's anchors. */
+  LASTING_DEMOTIONS(6),
   /** A genesis file can group objects into shards, and operators can split those. */
   SHARDS(6);
 

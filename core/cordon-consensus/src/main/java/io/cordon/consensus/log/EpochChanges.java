@@ -1,9 +1,12 @@
 package io.cordon.consensus.log;
 
+import io.cordon.consensus.proto.AnchorScore;
+import io.cordon.consensus.proto.ConsensusState;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.EpochTransition;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.proto.CommitCertificate;
 import io.cordon.protocol.proto.EpochChange;
@@ -34,6 +37,27 @@ final class EpochChanges {
     } catch (InvalidMessageException e) {
       throw new IllegalStateException("the application's next membership is invalid", e);
     }
+  }
+
+  /**
+   * Returns the state from which the epoch after {@code last} starts. It keeps the demotions, or
+   * each exclusion would let the remaining hostile domains delay commits as anchors again.
+   */
+  static ConsensusState createFirstState(ConsensusState last, int protocolVersion) {
+    ConsensusState.Builder first =
+        ConsensusState.newBuilder()
+            .setEpoch(last.getEpoch() + 1)
+            .setCommitIndex(last.getCommitIndex())
+            .setLogTimeMs(last.getLogTimeMs())
+            .setTimelineState(last.getTimelineState());
+    if (ProtocolFeature.LASTING_DEMOTIONS.isEnabled(protocolVersion)) {
+      for (AnchorScore score : last.getScoresList()) {
+        first.addScores(
+            score.toBuilder()
+                .setDemotedUntilRound(Math.max(0, score.getDemotedUntilRound() - last.getRound())));
+      }
+    }
+    return first.build();
   }
 
   /** Checks the attesters of the changes in {@code chain} after {@code knownEpoch}. */

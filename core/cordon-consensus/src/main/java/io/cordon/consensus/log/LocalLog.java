@@ -415,12 +415,7 @@ public final class LocalLog implements BlockIntake.Listener {
   private void openEpoch(ConsensusState checkpoint) {
     ConsensusState state =
         checkpoint.getEndsEpoch()
-            ? ConsensusState.newBuilder()
-                .setEpoch(checkpoint.getEpoch() + 1)
-                .setCommitIndex(checkpoint.getCommitIndex())
-                .setLogTimeMs(checkpoint.getLogTimeMs())
-                .setTimelineState(checkpoint.getTimelineState())
-                .build()
+            ? EpochChanges.createFirstState(checkpoint, application.getProtocolVersion())
             : checkpoint;
     current = new EpochLog(context, getRoster(state.getEpoch()), state, this, metrics);
     recordsToReplay.clear();

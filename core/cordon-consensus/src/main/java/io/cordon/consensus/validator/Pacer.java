@@ -58,14 +58,19 @@ final class Pacer {
    * Returns the time at which to create the block after {@code round}, the DAG's quorum round.
    *
    * @param hasContent whether the block would carry a payload or an attestation
+   * @param changesEpoch whether commits wait for the block because an epoch ends or starts
    */
-  long computeDueTimeMs(Committer committer, long round, boolean hasContent, long nowMs) {
+  long computeDueTimeMs(
+      Committer committer, long round, boolean hasContent, boolean changesEpoch, long nowMs) {
     recordQuorum(nowMs);
     Dag dag = committer.getDag();
     // Of f + 1 domains in the next round, a correct one has waited for its interval.
     boolean roundStarted =
         dag.getRound(round + 1).getDomainCount() > dag.getRoster().getMaxFaulty();
-    long earliestMs = roundStarted ? nowMs : proposalTimeMs + getIntervalMs(committer, hasContent);
+    long earliestMs =
+        roundStarted || changesEpoch
+            ? nowMs
+            : proposalTimeMs + getIntervalMs(committer, hasContent);
     if (earliestMs > nowMs || round < Committer.FIRST_ANCHOR_ROUND) {
       return earliestMs;
     }

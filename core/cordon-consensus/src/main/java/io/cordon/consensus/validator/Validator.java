@@ -283,7 +283,16 @@ public final class Validator {
       return nextRound <= quorumRound && !awaitsCommits ? nowMs : NO_TIMER;
     }
     boolean hasContent = application.hasPayload() || current.certifier.hasUnattestedCheckpoint();
-    return pacer.computeDueTimeMs(current.committer, quorumRound, hasContent, nowMs);
+    return pacer.computeDueTimeMs(
+        current.committer, quorumRound, hasContent, isEpochChanging(), nowMs);
+  }
+
+  /** Covers the block that attests an epoch's end, and the rounds that the next commit needs. */
+  private boolean isEpochChanging() {
+    EpochLog current = log.getCurrent();
+    return current.getFinalCheckpoint() == null
+        ? current.getEpoch() > 0 && current.dag.getQuorumRound() < Committer.FIRST_ANCHOR_ROUND + 2
+        : current.certifier.hasUnattestedCheckpoint();
   }
 
   /** Skips only rounds whose blocks could neither vote for nor certify an undecided slot. */

@@ -10,6 +10,7 @@ import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.crypto.SignatureScheme;
 import io.cordon.protocol.proto.Attestation;
@@ -165,5 +166,38 @@ final class EpochTest {
     cluster.crashDomain(4);
     cluster.runForMs(300);
     assertThat(cluster.countCommits(1_000)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void epochChangeDelaysTheNextCommitByLessThanOneInterval(int standbyCount) {
+    LogCluster cluster = new LogCluster(8, standbyCount, 1).startCluster();
+    cluster.scheduleEpochChange(membership -> excludeDomain(membership, 7));
+    long longestGapMs = 0;
+    for (int count = 0; count < 40; count++) {
+      long commitIndex = cluster.getMetric(0, "consensus_commit_index");
+      long startMs = cluster.getTimeMs();
+      while (cluster.getMetric(0, "consensus_commit_index") == commitIndex) {
+        cluster.runForMs(1);
+      }
+      longestGapMs = Math.max(longestGapMs, cluster.getTimeMs() - startMs);
+    }
+
+    assertThat(cluster.getHost(0).log.getEpochChain().getRoster().getEpoch()).isOne();
+    assertThat(longestGapMs).isLessThan(2L * Limits.DEFAULT_PARAMETERS.getRoundIntervalMs());
+  }
+
+  @Test
+  void demotedDomainIsNoAnchorOfTheNextEpoch() {
+    LogCluster cluster = new LogCluster(8, 1, 1).startCluster();
+    cluster.crashDomain(6);
+    cluster.runForMs(500);
+    cluster.scheduleEpochChange(_ -> {});
+
+    while (cluster.getHost(0).log.getStatus().epoch() == 0) {
+      cluster.runForMs(1);
+    }
+
+    assertThat(cluster.getMetric(0, "consensus_anchors")).isEqualTo(7);
   }
 }
