@@ -57,6 +57,9 @@ final class Workload {
   /** By prescription id, the log time at which its retention ends. */
   private final Map<String, Long> deletionTimesMs = new TreeMap<>();
 
+  /** After a transfer, only they and the assigned pharmacy can read a prescription. */
+  private final Map<String, Integer> registrantsById = new TreeMap<>();
+
   private boolean running;
   private long nextRequestId;
   private int certifiedCount;
@@ -175,6 +178,7 @@ final class Workload {
           if (outcome instanceof Outcome.Certified certified) {
             certifiedCount++;
             if (decodeStatus(certified) == Status.REGISTERED) {
+              registrantsById.put(operation.prescriptionId(), request.getRequest().getClient());
               deletionTimesMs.put(
                   operation.prescriptionId(),
                   certified.getResult().getLogTimeMs()
@@ -197,8 +201,12 @@ final class Workload {
 
   void startRead(PrescriptionRequest operation, Consumer<Outcome.Certified> callback) {
     pendingReadCount++;
+    SignedRequest request = signRequest(operation);
+    if (registrantsById.get(operation.prescriptionId()) instanceof Integer registrant) {
+      request = keys.signRequest(request.getRequest().toBuilder().setClient(registrant).build());
+    }
     submitRequest(
-        signRequest(operation),
+        request,
         outcome -> {
           if (outcome instanceof Outcome.Certified certified) {
             pendingReadCount--;
