@@ -46,6 +46,8 @@ public final class IoLoop implements AutoCloseable {
   private final EventLoopGroup group;
   private final SingleThreadEventLoop executor;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final ThreadCpuClock cpuClock =
+      new ThreadCpuClock(System::nanoTime, THREADS::getCurrentThreadCpuTime);
   private boolean deferredRunScheduled;
   private long keepAliveIntervalMs = KeepAliveMonitor.CHECK_INTERVAL_MS;
 
@@ -102,7 +104,7 @@ public final class IoLoop implements AutoCloseable {
 
   /** Returns the CPU time of the loop's thread, which must be the caller. */
   long getCpuTimeUs() {
-    return TimeUnit.NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime());
+    return TimeUnit.NANOSECONDS.toMicros(cpuClock.getTimeNs());
   }
 
   /** Queues {@code task} from any thread, or discards it if the loop is closed. */
@@ -169,10 +171,12 @@ public final class IoLoop implements AutoCloseable {
         .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class);
   }
 
-  @SuppressWarnings("deprecation") // The replacement is a cast of the receive buffer allocator.
   static void configureSocket(SocketChannel socket) {
     socket.config().setTcpNoDelay(true).setKeepAlive(true).setWriteBufferWaterMark(WATER_MARK);
-    socket.config().setMaxMessagesPerRead(MAX_SOCKET_READS_PER_ITERATION);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new DelayedAcknowledgements().maxMessagesPerRead(MAX_SOCKET_READS_PER_ITERATION));
     if (socket instanceof EpollSocketChannel epollSocket) {
       epollSocket
           .config()

@@ -247,6 +247,9 @@ final class Link implements Dialer.Callback, Connection.Listener {
           .addKeyValue("kind", kind)
           .log("host reachable");
     }
+    if (kind == ConnectionKind.CONTROL) {
+      DelayedAcknowledgements.enableDelay(socket);
+    }
     Connection connection =
         new Connection(context.loop(), socket, limits, scheduler, context.counters(), this);
     unconfirmedMessages.recordPeerActivity();
