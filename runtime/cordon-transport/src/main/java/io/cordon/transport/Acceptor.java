@@ -15,20 +15,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Listens for connections, bounds the unauthenticated ones, and authenticates hosts. */
 final class Acceptor {
-  static final int MAX_PENDING_HANDSHAKES = 1024;
+  /** All clients that a host has by default can reconnect at once from one address. */
+  static final int ACCEPT_BURST_PER_ADDRESS = 4096;
 
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
-  private static final int ACCEPTS_PER_SECOND_PER_ADDRESS = 20;
-  private static final int ACCEPT_BURST_PER_ADDRESS = 512;
+  static final int ACCEPTS_PER_SECOND_PER_ADDRESS = 50;
   private static final int MAX_TRACKED_ADDRESSES = 16_384;
 
   private static final long WAITING_POLL_INTERVAL_MS = 100;
@@ -46,7 +44,7 @@ final class Acceptor {
   private final Callback callback;
   private final TransportCounters counters;
   private final io.netty.channel.Channel serverSocket;
-  private final SequencedSet<SocketChannel> pendingSockets = new LinkedHashSet<>();
+  private final PendingSockets pendingSockets = new PendingSockets(this::rejectSocket);
   private final Quota acceptQuota =
       new Quota(ACCEPTS_PER_SECOND_PER_ADDRESS, ACCEPT_BURST_PER_ADDRESS, MAX_TRACKED_ADDRESSES);
 
@@ -54,7 +52,6 @@ final class Acceptor {
   private final List<WaitingSocket> waitingSockets = new ArrayList<>();
 
   private boolean pollScheduled;
-  private int maxPendingHandshakes = MAX_PENDING_HANDSHAKES;
 
   interface Callback {
     /** Returns the membership entry of {@code host} if it may connect now. */
@@ -109,7 +106,7 @@ final class Acceptor {
   }
 
   void setMaxPendingHandshakes(int handshakeCount) {
-    maxPendingHandshakes = handshakeCount;
+    pendingSockets.setMaxSocketCount(handshakeCount);
   }
 
   int getWaitingCount() {
@@ -121,18 +118,18 @@ final class Acceptor {
   }
 
   private void admitSocket(SocketChannel socket) {
-    if (socket.remoteAddress() == null || !tryAcquireAccept(socket.remoteAddress().getAddress())) {
-      counters.rejectedConnections().accept(1);
-      socket.close();
+    if (socket.remoteAddress() == null) {
+      rejectSocket(socket);
       return;
     }
-    // Evicting the oldest, and not refusing the newest, keeps idle sockets from locking peers out.
-    while (pendingSockets.size() >= maxPendingHandshakes) {
-      pendingSockets.removeFirst().close();
-    }
-    pendingSockets.add(socket);
     InetAddress address = socket.remoteAddress().getAddress();
-    if (!tryStartHandshake(socket, address)) {
+    long groupId = callback.assignAddressGroup(address);
+    if (!acceptQuota.tryAcquire(groupId, 1, IoLoop.getMonotonicTimeMs())) {
+      rejectSocket(socket);
+      return;
+    }
+    pendingSockets.addSocket(socket, groupId);
+    if (socket.isOpen() && !tryStartHandshake(socket, address)) {
       socket.pipeline().addLast(WAITING_HANDLER, new ResetHandler());
       waitingSockets.add(new WaitingSocket(socket, address, IoLoop.getMonotonicTimeMs()));
       schedulePoll();
@@ -140,9 +137,11 @@ final class Acceptor {
   }
 
   private boolean tryStartHandshake(SocketChannel socket, InetAddress address) {
-    if (!(callback.tryAdmit(address) instanceof HandshakeAdmission.Permit permit)) {
+    if (!pendingSockets.mayStart(socket)
+        || !(callback.tryAdmit(address) instanceof HandshakeAdmission.Permit permit)) {
       return false;
     }
+    pendingSockets.recordStart(socket);
     if (socket.pipeline().get(WAITING_HANDLER) != null) {
       socket.pipeline().remove(WAITING_HANDLER);
     }
@@ -168,17 +167,17 @@ final class Acceptor {
           if (waiting.socket().isActive() && nowMs - waiting.acceptedAtMs() < MAX_WAIT_MS) {
             return tryStartHandshake(waiting.socket(), waiting.address());
           }
-          counters.rejectedConnections().accept(1);
-          pendingSockets.remove(waiting.socket());
-          waiting.socket().close();
+          if (pendingSockets.removeSocket(waiting.socket())) {
+            rejectSocket(waiting.socket());
+          }
           return true;
         });
     schedulePoll();
   }
 
-  private boolean tryAcquireAccept(InetAddress address) {
-    return acceptQuota.tryAcquire(
-        callback.assignAddressGroup(address), 1, IoLoop.getMonotonicTimeMs());
+  private void rejectSocket(SocketChannel socket) {
+    counters.rejectedConnections().accept(1);
+    socket.close();
   }
 
   /** Keeps the reset of a waiting socket out of the log. */
@@ -228,13 +227,14 @@ final class Acceptor {
         sendHello(socket, hello.createReply());
         callback.onPeerAccepted(peerHost, hello.kind(), socket);
       }
-      pendingSockets.remove(socket);
+      pendingSockets.removeSocket(socket);
     }
 
     @Override
     void onFailure(String reason) {
-      pendingSockets.remove(acceptedSocket);
-      counters.rejectedConnections().accept(1);
+      if (pendingSockets.removeSocket(acceptedSocket)) {
+        counters.rejectedConnections().accept(1);
+      }
       LOG.atDebug()
           .addKeyValue("address", acceptedSocket.remoteAddress())
           .addKeyValue("reason", reason)

@@ -17,6 +17,7 @@ public final class DescriptorLimits {
   /** A control link, a bulk link, and one more for a dial or a duplicate of either. */
   private static final int DESCRIPTORS_PER_PEER = 3;
 
+  private static final int MAX_PENDING_HANDSHAKES = 8_192;
   private static final int MIN_INBOUND_SOCKETS = 128;
   private static final int MAX_CLIENT_DESCRIPTORS = 3_072;
   private static final int DEFAULT_SOFT_LIMIT = 1_024;
@@ -56,7 +57,11 @@ public final class DescriptorLimits {
 
   static InboundLimits computeInboundLimits(long limit, int hostCount, int maxClientConnections) {
     long socketCount = Math.max(MIN_INBOUND_SOCKETS, limit - limit / 4 - countReserved(hostCount));
-    int handshakeCount = (int) Math.min(Acceptor.MAX_PENDING_HANDSHAKES, socketCount / 2);
+    int handshakeCount =
+        Math.clamp(
+            socketCount - maxClientConnections,
+            (int) Math.min(PendingSockets.MAX_STARTED, socketCount / 2),
+            MAX_PENDING_HANDSHAKES);
     return new InboundLimits(
         handshakeCount, (int) Math.min(maxClientConnections, socketCount - handshakeCount));
   }

@@ -9,9 +9,11 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +75,7 @@ abstract class Handshake extends ByteToMessageDecoder {
     }
     SocketChannel socket = (SocketChannel) context.channel();
     if (!completion.isSuccess()) {
-      failHandshake(socket, String.valueOf(completion.cause()));
+      failHandshake(socket, describeFailure(completion.cause()));
       return;
     }
     try {
@@ -108,7 +110,15 @@ abstract class Handshake extends ByteToMessageDecoder {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    failHandshake((SocketChannel) context.channel(), cause.toString());
+    failHandshake((SocketChannel) context.channel(), describeFailure(cause));
+  }
+
+  /** A host refuses a connection by closing it before TLS. */
+  private String describeFailure(Throwable cause) {
+    return authenticated || !(cause instanceof IOException) || cause instanceof SSLException
+        ? cause.toString()
+        : "the peer closed the connection before TLS; a host accepts %d new connections from one address at once, and then %d a second"
+            .formatted(Acceptor.ACCEPT_BURST_PER_ADDRESS, Acceptor.ACCEPTS_PER_SECOND_PER_ADDRESS);
   }
 
   private void failHandshake(SocketChannel socket, String reason) {

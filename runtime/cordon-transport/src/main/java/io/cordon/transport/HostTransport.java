@@ -126,8 +126,8 @@ public final class HostTransport implements Network {
         "Control and bulk links to peers that have a connection.",
         () -> linksByHost.values().stream().filter(Link::isConnected).count());
     metrics.registerGauge(
-        "transport_waiting_strangers",
-        "Accepted sockets whose handshake waits for their domain's quota.",
+        "transport_waiting_handshakes",
+        "Accepted sockets whose handshake waits for the quota of their domain or address.",
         acceptor::getWaitingCount);
     metrics.registerGauge(
         "transport_queued_bytes", "Bytes in outbound queues.", this::getQueuedBytes);

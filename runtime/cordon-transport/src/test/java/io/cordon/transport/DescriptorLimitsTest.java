@@ -9,7 +9,7 @@ class DescriptorLimitsTest {
   @Test
   void theLimitOfTheSystemdUnitReducesNothing() {
     assertThat(DescriptorLimits.computeInboundLimits(65_536, 400, 4_096))
-        .isEqualTo(new InboundLimits(1_024, 4_096));
+        .isEqualTo(new InboundLimits(8_192, 4_096));
     assertThat(DescriptorLimits.computeServerConnections(65_536, 16_384)).isEqualTo(16_384);
   }
 

@@ -70,7 +70,7 @@ class StrangersTest {
     client.send(0, MESSAGE);
     assertThat(takeNext(client.inbox)).isEqualTo(MESSAGE);
 
-    assertThat(receiver.getMetric("waiting_strangers")).isEqualTo(49);
+    assertThat(receiver.getMetric("waiting_handshakes")).isEqualTo(49);
   }
 
   @Test
@@ -78,7 +78,7 @@ class StrangersTest {
     exhaustRestrictedDomain();
     TestHost sender = network.startHost(9);
     sender.send(0, Channel.REPLICA, MESSAGE);
-    waitUntil(() -> receiver.getMetric("waiting_strangers") == 50);
+    waitUntil(() -> receiver.getMetric("waiting_handshakes") == 50);
 
     receiver.unexpectedHosts.remove(9);
 
@@ -107,7 +107,7 @@ class StrangersTest {
         () -> {
           sendMessages(stranger, Channel.CONSENSUS);
           sendMessages(needed, Channel.EVIDENCE);
-          return receiver.getMetric("waiting_strangers") == 2;
+          return receiver.getMetric("waiting_handshakes") == 2;
         });
     assertThat(receiver.getMetric("connected_links")).isEqualTo(1);
   }
@@ -139,6 +139,6 @@ class StrangersTest {
     for (int count = 0; count < 50; count++) {
       network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort(), source, 0));
     }
-    waitUntil(() -> receiver.getMetric("waiting_strangers") == 49);
+    waitUntil(() -> receiver.getMetric("waiting_handshakes") == 49);
   }
 }

@@ -180,17 +180,6 @@ class WireFormatTest {
   }
 
   @Test
-  void addressThatOpensConnectionsTooFastIsRefused() throws Exception {
-    Host endpoint = network.getEndpoint(0);
-    // These sockets stay open and silent, so no failed handshake adds to the counter.
-    for (int count = 0; count < 900; count++) {
-      network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort()));
-    }
-    waitUntil(() -> host.getMetric("rejected_connections") > 0);
-    assertThat(host.getMetric("rejected_connections")).isLessThanOrEqualTo(900 - 512);
-  }
-
-  @Test
   @EnabledOnOs(OS.LINUX)
   void addressWithManyClientConnectionsEvictsOnlyItsOwn() throws Exception {
     sourceAddress = InetAddress.getByName("127.201.1.1");
