@@ -10,3 +10,49 @@ At 40be32fa, on 400 one-core machines, a round took 31 ms and a request waited 1
 1. What does a round cost a validator, with and without `mixed`, and what sets the interval: its processor, or timeouts?
 2. Why are correct domains demoted?
 3. Why does the last replacement under `silent` take 14 s, and what saturates first in a ramp?
+
+## What the profiles showed
+
+These are three trials of d5710d06 with 10 million prescriptions: `mixed`, `silent` and a ramp. Shares are percent of the median validator's core.
+
+| | no fault | `mixed`, first 6 s | `mixed`, from 16 s on |
+|---|---|---|---|
+| Rounds a second; the interval in ms | 30; 30 | 10; 102 | 17; 48 |
+| Applying commits | 5.0 | 7.6 | 8.6 |
+| Verifying blocks | 5.7 | 1.2 | 2.3 |
+| The rest of the event loop | 18 | 21 | 19 |
+| Compilers | 2 | 15 | 4 |
+| The tunnel and interrupts | 17 | 17 | 19 |
+| Idle | 41 | 21 | 31 |
+
+- **Pacing sets the interval under attack, not timeouts.** The network costs as much with a third of the rounds, because 240 hostile connections keep
+  sending packets that nobody reads. Even a follower, which read 150 messages a second, spent a fifth of its core on them.
+- **Without a fault, pauses do.** Each validator collected once a second, for 20 ms, and 33 anchors share 30 rounds. So most rounds waited
+  for one, and lasted 30 ms at an interval of 25 to 27. That also demotes correct domains: 7 of 40.
+- A request's 216 ms were 46 for its bundle, 45 from the proposal to a block, 87 to the commit, 3 for the feed, 11 for execution, 11 for headers and 12 in the client.
+
+## Changes
+
+| change | measure | before | after |
+|---|---|---|---|
+| Committed vertices drop their tallies, and archived blocks share reused arrays | `CollectorBenchmark standby`: growth of the old generation | 3.0 MB/s | 1.25 MB/s |
+| | Its pauses, on the development machine | 4 ms, or 10 with a new region | 3 ms |
+| The five blocks of an epoch change are not paced | `EpochTest`: the gap between commits, at rounds of 20 ms | 99 ms | Under 40 ms |
+| Demotions outlast an epoch | Not measured by itself | | |
+| A cluster of seven domains has rounds of 8 ms, not 20 | Median at 100 requests/s, one run each on one machine | 72 ms, on a busy machine | 39 ms, on an idle one |
+
+The first touch of a 2 MB region costs a pause 6 ms on these virtual machines, so the promoted bytes matter more than the copying.
+
+The trials' sampler took about 40 ms every 2 s at the manager's priority, which is longer than a round. It now runs at a lower one. That changes the
+measurement and not the product, and later figures include it.
+
+## Considered and not built
+
+| option | why not |
+|---|---|
+| Suspending a domain, and one epoch change for several exclusions | It adds a state to every rule that reads the roster. An unpaced change costs less than one round. |
+| Shorter references in votes, with a salt | Votes are nearly all of a block's 1.6 KB, but 8 MB/s cost only about 4% of a core. |
+| Sending followers the blocks before the proposal | It would save about 3 ms once, and its four messages would lengthen each of 3.5 rounds by 1 ms. |
+| Not verifying a block that its author delivers | A correct block could then have a parent that nobody else accepts. |
+| A payload allowance that follows the median domain | Probes can demand more than that from one correct domain. |
+| Optimizing the state machine | A commit takes 0.67 ms on the development machine, and no method has over 4% of it. |
