@@ -39,9 +39,6 @@ final class CompactionPass {
   /** A step does not end within a subtree of this size, so its records need no positions. */
   private static final int MAX_UNDIVIDED_BYTES = 32 << 10;
 
-  /** A larger group is far behind its first descendant, and so outside the current block. */
-  private static final int MAX_ADJACENT_GROUP_BYTES = 768;
-
   /**
    * The distinct records at one position, which is that of child {@code index} of {@code parent}.
    */
@@ -234,8 +231,9 @@ final class CompactionPass {
         SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
   }
 
+  /** A large group is far behind its first descendant, and so outside the current block. */
   private StoredGroup readGroup(RecordAddress address) throws IOException {
-    return isInVictim(address) && address.length() <= MAX_ADJACENT_GROUP_BYTES
+    return isInVictim(address) && address.length() <= StoredGroup.MAX_SMALL_BYTES
         ? StoredGroup.decodeGroup(address, victims.readRecord(address))
         : trees.peekGroup(address);
   }

@@ -136,8 +136,14 @@ final class RecordTrees {
     }
     Subtree.Content content = subtree.readContent();
     NodeRecord nodeRecord = content.getRecord();
-    StoredGroup baseGroup =
-        base != null && base.address().isGroup() ? readBaseGroup(content, base.address()) : null;
+    NodeRecord origin = content.findOrigin();
+    boolean hasOrigin = base != null && isRecordAt(origin, base.address());
+    StoredGroup baseGroup = null;
+    if (hasOrigin && origin != null) {
+      baseGroup = new StoredGroup(origin.getBytes());
+    } else if (base != null && base.address().isGroup()) {
+      baseGroup = peekGroup(base.address());
+    }
     if (base != null && baseGroup != null) {
       replaced.addRecord(base.address());
       for (int index = 0; index < baseGroup.nodeRecord.getChildCount(); index++) {
@@ -169,19 +175,16 @@ final class RecordTrees {
     byte[] bytes = group.encodeGroup();
     RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, /* isGroup= */ true);
     content.setWrittenRecord(new LocatedRecord(this, address, bytes));
-    // A new subtree, as in an import, is no likelier to be read than any other.
-    if (baseGroup != null) {
+    // A large group stays in the node cache, and its next version starts from that again.
+    if (!hasOrigin || bytes.length <= StoredGroup.MAX_SMALL_BYTES) {
       cache.addGroup(storeNumber, address, group);
     }
     return address;
   }
 
   /** A group in memory usually still has the record that it replaces. */
-  private StoredGroup readBaseGroup(Subtree.Content content, RecordAddress address)
-      throws IOException {
-    return content.findOrigin() instanceof LocatedRecord origin && origin.hasAddress(this, address)
-        ? new StoredGroup(origin.getBytes())
-        : peekGroup(address);
+  private boolean isRecordAt(@Nullable NodeRecord origin, RecordAddress address) {
+    return origin instanceof LocatedRecord located && located.hasAddress(this, address);
   }
 
   /**

@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** A group as it is on disk: its record, the address of each child, and a checksum. */
 final class StoredGroup {
+  /** A group up to this size has few children, which are usually pages. */
+  static final int MAX_SMALL_BYTES = 768;
+
   /** Shares {@link #bytes}, and ignores what follows the summaries. */
   final NodeRecord nodeRecord;
 

@@ -13,6 +13,7 @@ import io.cordon.execution.ObjectState;
 import io.cordon.execution.StateBuilder;
 import io.cordon.execution.StoredStates;
 import io.cordon.fixtures.TestCluster;
+import io.cordon.manager.CollectionStarter;
 import io.cordon.pages.PageDirectory;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClusterIdentity;
@@ -137,6 +138,7 @@ public final class CopyTrial {
 
   private void runTrial(Path directory) throws IOException, InvalidMessageException {
     CopyHost host = new CopyHost(createCluster(), service, pages, directory.resolve("log-" + SEED));
+    CollectionStarter.startTrigger();
     int agingRoundCount = AGING_REQUEST_COUNT / ROUND_REQUESTS;
     Run run =
         new Run(SEED, ROUND_REQUESTS, agingRoundCount + (int) (MEASURED_S * 1_000 / ROUND_MS));
