@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * a hit costs nothing. The cache lists the top node of each loaded {@link NodeRecord}. Nodes that
  * are not written yet, and each state's root record, are not listed.
  *
- * <p>It {@link #retainsNode retains} only large groups and the states that are {@link #isHot hot}.
- * Loading another record again costs less than the collector takes to promote, mark and compact it.
- * See journal/cheap-copy.md.
+ * <p>It retains only the groups near each root, and the states that are {@link #isHot hot}. Loading
+ * another record again costs less than the collector takes to promote, mark and compact it. See
+ * journal/cheap-copy.md.
  */
 public final class NodeCache {
   /** A node object and a reference to it. */
@@ -21,12 +21,6 @@ public final class NodeCache {
 
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int MAX_UPPER_GROUP_DEPTH = 2 * NodeRecord.GROUP_LEVELS;
-
-  /** A smaller group has few children, and so a large overhead. */
-  private static final long MIN_LARGE_GROUP_BYTES = 16 << 10;
-
-  /** What a group with all its children takes, and a margin for the levels above it. */
-  private static final long FULL_GROUP_HEAP_BYTES = 2_600;
 
   private static final long MAX_ALWAYS_HOT_BYTES = 1 << 20;
   private static final double HEAP_BYTES_PER_STATE_BYTE = 1.3;
@@ -38,7 +32,7 @@ public final class NodeCache {
 
   private final long capacityBytes;
   private final ArrayDeque<TrieNode> queue = new ArrayDeque<>();
-  private volatile long largeGroupBytes = MIN_LARGE_GROUP_BYTES;
+
   private long usedBytes;
   private long maxUsedBytes;
   private long writtenCount;
@@ -56,22 +50,17 @@ public final class NodeCache {
   }
 
   /**
-   * Adapts the cache to states of {@code stateBytes} in total. It retains only the levels of groups
-   * that fit together, and no more than the states need, because only eviction removes the nodes of
-   * deleted copies.
+   * Limits the cache to what states of {@code stateBytes} in total need. Only eviction removes the
+   * nodes of deleted copies, so they would otherwise fill the capacity.
    */
   public synchronized void setStateBytes(long stateBytes) {
     long neededBytes = (long) (stateBytes * MAX_RETAINED_BYTES_PER_STATE_BYTE);
     maxUsedBytes = Math.min(capacityBytes, Math.max(MIN_RETAINED_LIMIT_BYTES, neededBytes));
-    largeGroupBytes =
-        Math.max(
-            MIN_LARGE_GROUP_BYTES, stateBytes / Math.max(1, capacityBytes / FULL_GROUP_HEAP_BYTES));
   }
 
   /** Returns whether {@code node} is worth its memory in a state that is not hot. */
-  boolean retainsNode(TrieNode node, int depth) {
-    return node instanceof Branch
-        && (depth <= MAX_UPPER_GROUP_DEPTH || node.byteCount >= largeGroupBytes);
+  static boolean isUpperGroup(TrieNode node, int depth) {
+    return node instanceof Branch && depth <= MAX_UPPER_GROUP_DEPTH;
   }
 
   /**

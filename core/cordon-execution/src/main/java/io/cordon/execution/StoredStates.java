@@ -58,7 +58,9 @@ public final class StoredStates {
       return openState(state.getRoot());
     }
     int rootDepth = getRootDepth(state.rootNode);
-    updateHotness(state.rootNode, 1 + releaseDescendants(state.rootNode, rootDepth));
+    int recordCount = 1 + releaseDescendants(state.rootNode, rootDepth);
+    rebaseGroup(state.rootNode);
+    updateHotness(state.rootNode, recordCount);
     return state;
   }
 
@@ -72,7 +74,7 @@ public final class StoredStates {
    * depth} of its object or of the directory.
    */
   void offerContent(TrieNode node, TrieNode loadedCopy, int depth) {
-    if (hot || cache.retainsNode(node, depth)) {
+    if (hot || NodeCache.isUpperGroup(node, depth)) {
       cache.loadNode(node, loadedCopy);
     }
   }
@@ -151,7 +153,8 @@ public final class StoredStates {
     if (!NodeRecord.startsRecord(node, depth)) {
       return descendantCount;
     }
-    if (!node.isReplaced() && (hot || cache.retainsNode(node, depth))) {
+    if (!node.isReplaced() && (hot || NodeCache.isUpperGroup(node, depth))) {
+      rebaseGroup(node);
       cache.addNode(node);
     } else {
       node.dropContent();
@@ -169,11 +172,16 @@ public final class StoredStates {
         recordCount +=
             releaseSubtree(group.findChangedChild(start), depth + NodeRecord.GROUP_LEVELS);
       }
-      if (group.rebaseOnWrittenRecord() instanceof PackedGroup rebased) {
-        branch.group = rebased;
-      }
     }
     return recordCount;
+  }
+
+  private static void rebaseGroup(TrieNode node) {
+    if (node instanceof Branch branch
+        && branch.group instanceof PackedGroup group
+        && group.rebaseOnWrittenRecord() instanceof PackedGroup rebased) {
+      branch.group = rebased;
+    }
   }
 
   /** A hot state stays so down to half of the share, because loading it again is expensive. */
@@ -198,7 +206,7 @@ public final class StoredStates {
         removeLowerNodes(group.findChildNode(start), depth + NodeRecord.GROUP_LEVELS);
       }
     }
-    if (node != null && !cache.retainsNode(node, depth)) {
+    if (node != null && !NodeCache.isUpperGroup(node, depth)) {
       cache.removeNode(node);
     }
   }

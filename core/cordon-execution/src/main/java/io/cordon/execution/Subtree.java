@@ -98,6 +98,8 @@ public final class Subtree {
     }
   }
 
+  private static final long MIN_SHORT_LIVED_GROUP_BYTES = 512 << 10;
+
   final TrieNode node;
   private final NodePosition position;
   private final TrieReader reader;
@@ -127,6 +129,18 @@ public final class Subtree {
 
   public Content readContent() {
     return new Content();
+  }
+
+  /**
+   * Returns whether writes are likely to replace this node's record soon, because many keys lie
+   * below it or it has only stored results.
+   */
+  public boolean isShortLived() {
+    return node instanceof Page page
+        ? page.bytes instanceof byte[] entries
+            && entries.length > 0
+            && !KeyHash.isServiceKey(entries, 0)
+        : node.byteCount >= MIN_SHORT_LIVED_GROUP_BYTES;
   }
 
   public boolean isPage() {

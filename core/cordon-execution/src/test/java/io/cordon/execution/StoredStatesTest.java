@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -64,6 +65,59 @@ class StoredStatesTest {
       assertThat(actual.getRoot()).isEqualTo(expected.getRoot());
       assertThat(actual.exportChunk(0)).isEqualTo(expected.exportChunk(0));
       assertThat(cache.getUsedBytes()).isBetween(0L, (long) capacityBytes);
+    }
+  }
+
+  /** Expiry empties whole groups, and later writes split pages across the groups' boundaries. */
+  @Property(tries = 10)
+  void packedGroupsGrowShrinkAndCountEntriesLikeNodes(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    StoredStates states =
+        new StoredStates(new MemoryPageStore(), new NodeCache(random.nextInt(200_000)));
+    ObjectState expected = ObjectState.EMPTY;
+    ObjectState actual = states.openState(ByteString.EMPTY);
+    for (long nowMs = 0; nowMs < 24; nowMs++) {
+      NavigableMap<KeyHash, Entry> writes = new TreeMap<>();
+      for (int count = nowMs % 12 < 4 ? random.nextInt(1_500) : 3; count > 0; count--) {
+        writes.put(
+            KeyHash.hashServiceKey(encodeKey(random.nextInt(5_000))),
+            new Entry(new byte[random.nextInt(900)], nowMs + 1 + random.nextInt(5)));
+      }
+      int purgeUnits = random.nextInt(2 << 20);
+      ObjectState checkpoint = actual;
+      expected = expected.applyWrites(writes, nowMs, nowMs, 0, purgeUnits);
+      actual = actual.applyWrites(writes, nowMs, nowMs, 0, purgeUnits);
+      states.writeState(random.nextBoolean() ? checkpoint : actual);
+
+      assertThat(actual.getRoot()).isEqualTo(expected.getRoot());
+      for (KeyHash key : writes.keySet()) {
+        TrieReader.PageLookup page =
+            actual.reader.findPage(actual.rootNode, key, /* countsEntries= */ true);
+        TrieReader.PageLookup expectedPage =
+            expected.reader.findPage(expected.rootNode, key, /* countsEntries= */ true);
+        assertThat(page.firstEntryIndex()).isEqualTo(expectedPage.firstEntryIndex());
+        assertThat(page.depth()).isEqualTo(expectedPage.depth());
+        assertThat(Arrays.mismatch(page.entries(), expectedPage.entries())).isNegative();
+      }
+    }
+  }
+
+  @Test
+  void noDamagedByteOfAGroupGivesAWrongValue() throws IOException {
+    MemoryPageStore store = new MemoryPageStore();
+    ObjectState initial = buildState(300, 200, Entry.NEVER_EXPIRES);
+    ObjectState state = new StoredStates(store, new NodeCache(0)).writeState(initial);
+    int[] damagedIndex = {0};
+    store.readFault =
+        bytes -> {
+          if (bytes[0] != 0) {
+            bytes[damagedIndex[0] % bytes.length] ^= (byte) (1 << damagedIndex[0] % 7);
+          }
+          return bytes;
+        };
+    for (; damagedIndex[0] < 2_000; damagedIndex[0]++) {
+      assertThatThrownBy(() -> state.findValue(encodeKey(damagedIndex[0] % 300), 0))
+          .isInstanceOf(StateReadException.class);
     }
   }
 

@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Collects the appends to one file, and writes them up to multiples of {@link #ALIGNMENT_BYTES}.
- * The kernel then caches the file in large units, which halves the cost of a write. See
- * journal/cheap-copy.md. It is for one thread at a time.
+ * Collects the appends to one new file, and writes them up to multiples of {@link
+ * #ALIGNMENT_BYTES}. The kernel then caches the file in large units, which halves the cost of a
+ * write. See journal/cheap-copy.md. It is for one thread at a time.
  */
 final class AppendBuffer {
   interface Output {
@@ -27,12 +27,6 @@ final class AppendBuffer {
 
   AppendBuffer(Output output) {
     this.output = output;
-  }
-
-  /** Discards the content. The next append is at {@code offset} of the output. */
-  void startAt(long offset) {
-    startOffset = offset;
-    usedBytes = 0;
   }
 
   void appendBytes(byte[] bytes, int offset, int length) throws IOException {
@@ -55,13 +49,13 @@ final class AppendBuffer {
   void flushBytes() throws IOException {
     if (usedBytes > 0) {
       output.writeBytes(startOffset, ByteBuffer.wrap(buffer, 0, usedBytes));
-      startAt(startOffset + usedBytes);
+      startOffset += usedBytes;
+      usedBytes = 0;
     }
   }
 
-  /** Discards the content, and frees the memory, which an idle store does not need. */
+  /** Follows a flush. An idle store needs no buffer. */
   void releaseMemory() {
     buffer = NO_BYTES;
-    usedBytes = 0;
   }
 }

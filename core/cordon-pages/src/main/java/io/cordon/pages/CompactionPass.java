@@ -227,8 +227,12 @@ final class CompactionPass {
       return address;
     }
     log.releaseRecord(address);
-    return log.appendRecord(
-        SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
+    RecordAddress newAddress =
+        log.appendRecord(SegmentLog.Generation.RELOCATED, draft.encodeGroup(), /* isGroup= */ true);
+    if (address.length() > StoredGroup.MAX_SMALL_BYTES) {
+      trees.replaceCachedGroup(address, newAddress, draft);
+    }
+    return newAddress;
   }
 
   /** A large group is far behind its first descendant, and so outside the current block. */

@@ -249,6 +249,11 @@ public final class FilePageStore implements PageStore, Closeable {
     }
   }
 
+  /** For tests, whose stores are small. */
+  synchronized void separateShortLivedRecords() {
+    log.separateShortLivedRecords();
+  }
+
   boolean isCompacting() {
     return compaction != null;
   }

@@ -1,6 +1,7 @@
 package io.cordon.pages;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,17 +76,12 @@ public final class GroupCache {
   }
 
   synchronized @Nullable StoredGroup findGroup(int storeNumber, RecordAddress address) {
-    if (index.length == 0) {
+    int slot = findIntactSlot(storeNumber, address);
+    if (slot < 0) {
       return null;
     }
-    int slot = findSlot(storeNumber, address);
     long position = index[slot + 2];
-    if (!hasKey(slot, storeNumber, address)
-        || position < startPosition
-        || endPosition - position > ringBytes
-        || !(slabs[getSlabIndex(position)] instanceof byte[] slab)) {
-      return null;
-    }
+    byte[] slab = Objects.requireNonNull(slabs[getSlabIndex(position)]);
     int offset = (int) (position % slabBytes);
     byte[] bytes = Arrays.copyOfRange(slab, offset, offset + address.length());
     if (endPosition - position > countRetainedBytes() * 3 / 4) {
@@ -98,11 +94,53 @@ public final class GroupCache {
     if (index.length == 0) {
       index = new long[bucketCount * BUCKET_LONGS];
     }
+    setSlot(storeNumber, address, appendBytes(group.nodeRecord.getBytes()));
+  }
+
+  /**
+   * Overwrites the group at {@code oldAddress} with its successor, and returns whether it could.
+   * Nearly every read is of the newest version, so the older group would only take space.
+   */
+  synchronized boolean replaceGroup(
+      int storeNumber, RecordAddress oldAddress, RecordAddress address, StoredGroup group) {
+    int slot =
+        oldAddress.length() == address.length() ? findIntactSlot(storeNumber, oldAddress) : -1;
+    if (slot < 0) {
+      return false;
+    }
+    long position = index[slot + 2];
+    Arrays.fill(index, slot, slot + SLOT_LONGS, 0);
+    System.arraycopy(
+        group.nodeRecord.getBytes(),
+        0,
+        Objects.requireNonNull(slabs[getSlabIndex(position)]),
+        (int) (position % slabBytes),
+        address.length());
+    setSlot(storeNumber, address, position);
+    return true;
+  }
+
+  /** Returns the slot of a group that the ring still has, or -1. */
+  private int findIntactSlot(int storeNumber, RecordAddress address) {
+    if (index.length == 0) {
+      return -1;
+    }
+    int slot = findSlot(storeNumber, address);
+    long position = index[slot + 2];
+    return hasKey(slot, storeNumber, address)
+            && position >= startPosition
+            && endPosition - position <= ringBytes
+            && slabs[getSlabIndex(position)] != null
+        ? slot
+        : -1;
+  }
+
+  private void setSlot(int storeNumber, RecordAddress address, long position) {
     int slot = findSlot(storeNumber, address);
     long ids = combineIds(storeNumber, address);
     long extent = combineExtent(address);
     // No call separates the three writes, because a service can overflow the stack in any call.
-    index[slot + 2] = appendBytes(group.nodeRecord.getBytes());
+    index[slot + 2] = position;
     index[slot] = ids;
     index[slot + 1] = extent;
   }

@@ -78,6 +78,11 @@ final class RecordTrees {
         : readGroupFromDisk(address);
   }
 
+  /** See {@link GroupCache#replaceGroup}. */
+  boolean replaceCachedGroup(RecordAddress oldAddress, RecordAddress address, StoredGroup group) {
+    return cache.replaceGroup(storeNumber, oldAddress, address, group);
+  }
+
   /** As {@link #writeSubtree}, and remembers what a release of {@code base} will free. */
   RecordAddress writeVersion(
       Subtree root, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
@@ -129,21 +134,16 @@ final class RecordTrees {
     if (base != null && (subtree.isPage() || !base.address().isGroup())) {
       replaced.addSubtree(base.address());
     }
+    SegmentLog.Generation generation = log.selectGeneration(subtree.isShortLived());
     if (subtree.isPage()) {
-      RecordAddress address = log.appendPage(subtree.readEntries());
+      RecordAddress address = log.appendPage(generation, subtree.readEntries());
       subtree.setLocator(address.toLocator());
       return address;
     }
     Subtree.Content content = subtree.readContent();
     NodeRecord nodeRecord = content.getRecord();
-    NodeRecord origin = content.findOrigin();
-    boolean hasOrigin = base != null && isRecordAt(origin, base.address());
-    StoredGroup baseGroup = null;
-    if (hasOrigin && origin != null) {
-      baseGroup = new StoredGroup(origin.getBytes());
-    } else if (base != null && base.address().isGroup()) {
-      baseGroup = peekGroup(base.address());
-    }
+    StoredGroup baseGroup =
+        base != null && base.address().isGroup() ? readBaseGroup(content, base.address()) : null;
     if (base != null && baseGroup != null) {
       replaced.addRecord(base.address());
       for (int index = 0; index < baseGroup.nodeRecord.getChildCount(); index++) {
@@ -173,18 +173,20 @@ final class RecordTrees {
       }
     }
     byte[] bytes = group.encodeGroup();
-    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, /* isGroup= */ true);
+    RecordAddress address = log.appendRecord(generation, bytes, /* isGroup= */ true);
     content.setWrittenRecord(new LocatedRecord(this, address, bytes));
-    // A large group stays in the node cache, and its next version starts from that again.
-    if (!hasOrigin || bytes.length <= StoredGroup.MAX_SMALL_BYTES) {
+    if (base == null || !replaceCachedGroup(base.address(), address, group)) {
       cache.addGroup(storeNumber, address, group);
     }
     return address;
   }
 
   /** A group in memory usually still has the record that it replaces. */
-  private boolean isRecordAt(@Nullable NodeRecord origin, RecordAddress address) {
-    return origin instanceof LocatedRecord located && located.hasAddress(this, address);
+  private StoredGroup readBaseGroup(Subtree.Content content, RecordAddress address)
+      throws IOException {
+    return content.findOrigin() instanceof LocatedRecord origin && origin.hasAddress(this, address)
+        ? new StoredGroup(origin.getBytes())
+        : peekGroup(address);
   }
 
   /**

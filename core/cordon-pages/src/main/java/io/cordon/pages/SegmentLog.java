@@ -24,7 +24,10 @@ final class SegmentLog {
   /** Records that have survived a compaction live longer than new ones, so they get other files. */
   enum Generation {
     NEW,
-    RELOCATED
+    RELOCATED,
+
+    /** Records that a write replaces within seconds, so that their segments empty themselves. */
+    SHORT_LIVED
   }
 
   /** A segment's size, and the size of its records that a version reaches. */
@@ -38,6 +41,12 @@ final class SegmentLog {
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final int SEGMENTS_PER_STATE = 16;
+
+  /** Small segments empty themselves sooner. */
+  private static final int SHORT_LIVED_SEGMENTS_PER_STATE = 128;
+
+  /** In a smaller store, the sync of another file costs more than it saves in compaction. */
+  private static final long MIN_SEPARATED_LIVE_BYTES = 256 << 20;
 
   private static final int IMPORT_SEGMENT_BYTES = 4 << 20;
 
@@ -57,21 +66,44 @@ final class SegmentLog {
     }
   }
 
+  /** The segment to which a generation appends. */
+  private final class Head {
+    final Segment segment;
+    final AppendBuffer buffer = new AppendBuffer(this::writeBytes);
+
+    /** The size at which the segment is full. It is computed again when the segment reaches it. */
+    int maxBytes;
+
+    Head(Segment segment) {
+      this.segment = segment;
+    }
+
+    private void writeBytes(long offset, ByteBuffer bytes) throws IOException {
+      chargedBytes += bytes.remaining();
+      budget.chargeBytes(purpose, bytes.remaining());
+      files.writeBytes(segment.fileName, offset, bytes);
+    }
+
+    RecordAddress allocateRecord(int length, boolean isGroup) {
+      RecordAddress address = new RecordAddress(segment.id, segment.fileBytes, length, isGroup);
+      segment.fileBytes += length;
+      segment.liveBytes += length;
+      segment.unsynced = true;
+      return address;
+    }
+  }
+
   private final StoreFiles files;
   private final DiskBudget budget;
   private final Map<Integer, Segment> segmentsById = new ConcurrentHashMap<>();
-  private final Map<Generation, Segment> heads = new EnumMap<>(Generation.class);
-  private final AppendBuffer writeBuffer = new AppendBuffer(this::writeBufferedBytes);
-  private @Nullable Segment bufferedSegment;
+  private final Map<Generation, Head> heads = new EnumMap<>(Generation.class);
   private volatile int lastSegmentId;
   private boolean hasNewFiles;
 
   private int minSegmentBytes = MIN_SEGMENT_BYTES;
   private DiskBudget.Purpose purpose = DiskBudget.Purpose.VERSION;
   private long chargedBytes;
-
-  /** The size at which a head is full. It is computed only when a head exceeds it. */
-  private int segmentBytes;
+  private long minSeparatedLiveBytes = MIN_SEPARATED_LIVE_BYTES;
 
   /** Whether a commit failed so late that the disk may have its manifest. */
   private boolean manifestUncertain;
@@ -141,17 +173,19 @@ final class SegmentLog {
   RecordAddress appendRecord(
       Generation generation, byte[] bytes, int offset, int length, boolean isGroup)
       throws IOException {
-    RecordAddress address = allocateRecord(generation, length, isGroup);
-    writeBuffer.appendBytes(bytes, offset, length);
+    Head head = openHead(generation);
+    RecordAddress address = head.allocateRecord(length, isGroup);
+    head.buffer.appendBytes(bytes, offset, length);
     return address;
   }
 
   /** Appends the record of a new page, without a copy of its {@code entries}. */
-  RecordAddress appendPage(byte[] entries) throws IOException {
+  RecordAddress appendPage(Generation generation, byte[] entries) throws IOException {
+    Head head = openHead(generation);
     RecordAddress address =
-        allocateRecord(Generation.NEW, PAGE_HEADER.length + entries.length, /* isGroup= */ false);
-    writeBuffer.appendBytes(PAGE_HEADER, 0, PAGE_HEADER.length);
-    writeBuffer.appendBytes(entries, 0, entries.length);
+        head.allocateRecord(PAGE_HEADER.length + entries.length, /* isGroup= */ false);
+    head.buffer.appendBytes(PAGE_HEADER, 0, PAGE_HEADER.length);
+    head.buffer.appendBytes(entries, 0, entries.length);
     return address;
   }
 
@@ -165,24 +199,31 @@ final class SegmentLog {
             /* isGroup= */ false));
   }
 
-  private RecordAddress allocateRecord(Generation generation, int length, boolean isGroup)
-      throws IOException {
-    Segment head = heads.get(generation);
-    if (head == null || isFull(head)) {
-      head = registerSegment(Math.incrementExact(lastSegmentId));
-      heads.put(generation, head);
-      hasNewFiles = true;
+  /** For tests, whose stores are small. */
+  void separateShortLivedRecords() {
+    minSeparatedLiveBytes = 0;
+  }
+
+  /** Returns the generation of a record that is not relocated. */
+  Generation selectGeneration(boolean isShortLived) {
+    return isShortLived
+            && purpose == DiskBudget.Purpose.VERSION
+            && committedLiveBytes >= minSeparatedLiveBytes
+        ? Generation.SHORT_LIVED
+        : Generation.NEW;
+  }
+
+  private Head openHead(Generation generation) throws IOException {
+    if (heads.get(generation) instanceof Head head) {
+      if (!isFull(head, generation)) {
+        return head;
+      }
+      head.buffer.flushBytes();
     }
-    if (!head.equals(bufferedSegment)) {
-      flushRecords();
-      bufferedSegment = head;
-      writeBuffer.startAt(head.fileBytes);
-    }
-    RecordAddress address = new RecordAddress(head.id, head.fileBytes, length, isGroup);
-    head.fileBytes += length;
-    head.liveBytes += length;
-    head.unsynced = true;
-    return address;
+    Head head = new Head(registerSegment(Math.incrementExact(lastSegmentId)));
+    heads.put(generation, head);
+    hasNewFiles = true;
+    return head;
   }
 
   /**
@@ -228,19 +269,9 @@ final class SegmentLog {
   }
 
   void flushRecords() throws IOException {
-    writeBuffer.flushBytes();
-  }
-
-  private void writeBufferedBytes(long offset, ByteBuffer bytes) throws IOException {
-    chargedBytes += bytes.remaining();
-    budget.chargeBytes(purpose, bytes.remaining());
-    files.writeBytes(Objects.requireNonNull(bufferedSegment).fileName, offset, bytes);
-  }
-
-  private void releaseBuffer() {
-    writeBuffer.releaseMemory();
-    bufferedSegment = null;
-    segmentBytes = 0;
+    for (Head head : heads.values()) {
+      head.buffer.flushBytes();
+    }
   }
 
   /** The caller has established that nothing reaches the record any more. */
@@ -264,7 +295,7 @@ final class SegmentLog {
 
   /** Makes later appends avoid these segments. */
   void sealSegments(Set<Integer> segmentIds) {
-    heads.values().removeIf(head -> segmentIds.contains(head.id));
+    heads.values().removeIf(head -> segmentIds.contains(head.segment.id));
   }
 
   List<Usage> listUsage() {
@@ -276,7 +307,10 @@ final class SegmentLog {
   /** Makes the records durable, then a manifest with {@code versions}, then deletes dead files. */
   void commitChanges(List<StoredRoot> versions) throws IOException {
     flushRecords();
-    releaseBuffer();
+    for (Head head : heads.values()) {
+      head.buffer.releaseMemory();
+      head.maxBytes = 0;
+    }
     Map<Integer, Integer> liveBytesBySegment = new TreeMap<>();
     List<String> unsyncedNames = new ArrayList<>(List.of(Manifest.DRAFT_FILE_NAME));
     for (Segment segment : segmentsById.values()) {
@@ -311,7 +345,7 @@ final class SegmentLog {
 
   void rollBackChanges() {
     heads.clear();
-    releaseBuffer();
+
     for (Segment segment : segmentsById.values()) {
       segment.liveBytes = committed.liveBytesBySegment().getOrDefault(segment.id, 0);
       segment.unsynced = false;
@@ -347,7 +381,7 @@ final class SegmentLog {
   }
 
   private void deleteDeadSegments() {
-    heads.values().removeIf(head -> head.liveBytes == 0);
+    heads.values().removeIf(head -> head.segment.liveBytes == 0);
     for (Segment segment : List.copyOf(segmentsById.values())) {
       try {
         if (segment.liveBytes == 0) {
@@ -367,12 +401,16 @@ final class SegmentLog {
     return segmentsById.values().stream().mapToLong(segment -> segment.liveBytes).sum();
   }
 
-  private boolean isFull(Segment head) {
-    if (head.fileBytes >= segmentBytes) {
-      segmentBytes =
-          Math.clamp(countLiveBytes() / SEGMENTS_PER_STATE, minSegmentBytes, MAX_SEGMENT_BYTES);
+  private boolean isFull(Head head, Generation generation) {
+    if (head.segment.fileBytes >= head.maxBytes) {
+      int segmentCount =
+          generation == Generation.SHORT_LIVED
+              ? SHORT_LIVED_SEGMENTS_PER_STATE
+              : SEGMENTS_PER_STATE;
+      head.maxBytes =
+          Math.clamp(countLiveBytes() / segmentCount, minSegmentBytes, MAX_SEGMENT_BYTES);
     }
-    return head.fileBytes >= segmentBytes;
+    return head.segment.fileBytes >= head.maxBytes;
   }
 
   private void addExistingFile(String name, long fileBytes) {

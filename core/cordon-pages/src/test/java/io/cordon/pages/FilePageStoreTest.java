@@ -196,6 +196,31 @@ class FilePageStoreTest {
     assertThat(states.getFailedReadCount()).isZero();
   }
 
+  /** The state has short-lived groups, and several compaction steps and write buffers. */
+  @Test
+  void aLargeStoreKeepsExactLiveBytesWhileItsHeadIsAheadOfItsVersions() throws IOException {
+    MemoryFiles files = new MemoryFiles();
+    FilePageStore store = new FilePageStore(files, new GroupCache(1 << 20));
+    store.separateShortLivedRecords();
+    StoredStates states = new StoredStates(store, new NodeCache(1 << 20));
+    ObjectState expected = buildState(20_000);
+    ObjectState head = states.writeState(expected);
+    for (int seed = 0; seed < 40; seed++) {
+      ObjectState checkpoint = head;
+      expected = applyRandomWrites(expected, new Random(seed), 20_000, 300);
+      head = applyRandomWrites(head, new Random(seed), 20_000, 300);
+      states.writeState(checkpoint);
+      TestStates.retainLastVersions(store, 3);
+      store.runCompactionStep(/* hostLiveBytes= */ 20 << 20);
+
+      assertThat(head.getRoot()).isEqualTo(expected.getRoot());
+      assertThat(store.getLiveBytes()).isEqualTo(countReachableBytes(files));
+    }
+    assertVersionsIntact(store);
+    assertThat(store.getFileBytes()).isLessThan(3 * head.getByteCount());
+    assertThat(states.getFailedReadCount()).isZero();
+  }
+
   @Test
   void aLocatorNamesTheSameAddressAfterItsSegmentBitsWrap() {
     for (int segmentId : new int[] {1, (1 << 19) - 1, 1 << 19, 5_000_000}) {

@@ -57,6 +57,27 @@ class GroupCacheTest {
     }
   }
 
+  @Test
+  void aSuccessorOfTheSameSizeTakesTheSpaceOfItsGroup() {
+    GroupCache cache = new GroupCache(50_000);
+    cache.addGroup(0, createAddress(1), new StoredGroup(createBytes(1)));
+    cache.addGroup(0, createAddress(0), new StoredGroup(createBytes(0)));
+    // Keys that differ by 961 have groups of one size.
+    for (int key = 961; key < 1_000_000; key += 961) {
+      RecordAddress older = createAddress(key - 961);
+      StoredGroup group = new StoredGroup(createBytes(key));
+
+      assertThat(cache.replaceGroup(0, older, createAddress(key + 1), group)).isFalse();
+      assertThat(cache.replaceGroup(1, older, createAddress(key), group)).isFalse();
+      assertThat(cache.replaceGroup(0, older, createAddress(key), group)).isTrue();
+      assertThat(cache.findGroup(0, older)).isNull();
+      assertThat(cache.findGroup(0, createAddress(key)).nodeRecord.getBytes())
+          .isEqualTo(createBytes(key));
+    }
+    assertThat(cache.findGroup(0, createAddress(1)).nodeRecord.getBytes())
+        .isEqualTo(createBytes(1));
+  }
+
   /** Three stores use each address. */
   private static RecordAddress createAddress(int key) {
     return new RecordAddress(1 + key / 300, key / 3 % 100, 100 + key % 961, /* isGroup= */ true);
