@@ -30,11 +30,7 @@ final class BatchPreviews {
     version
         .getSettingsList()
         .forEach(setting -> settings.put(setting.getName(), setting.getValue()));
-    ObjectState recorded = shard.getStartState();
-    ObjectState state =
-        new ObjectState(
-            recorded.rootNode,
-            new TrieReader(recorded.reader.store).selectObject(recorded.reader.object));
+    ObjectState state = shard.getUnrecordedState();
     long horizonMs = shard.getHorizonMs();
     return new SpeculativeService.Preview(
         logTimeMs,

@@ -32,7 +32,7 @@ final class BatchState {
   /**
    * Equals {@link #startState}. No result refers to its reader, which has what the batch loaded.
    */
-  private ObjectState readState;
+  private final ObjectState readState;
 
   private long horizonMs;
   private long usedPurgeUnits;
@@ -40,8 +40,14 @@ final class BatchState {
   private boolean chargesProofs = true;
 
   BatchState(ObjectState startState, long logTimeMs) {
+    this(startState, logTimeMs, startState.reader.withLoadedNodes());
+  }
+
+  /** {@code batchReader} derives from the reader of {@code startState} or of its shard. */
+  BatchState(ObjectState startState, long logTimeMs, TrieReader batchReader) {
     this.startState = startState;
-    readState = startState.withLoadedNodes();
+    readState =
+        new ObjectState(startState.rootNode, batchReader.selectObject(startState.reader.object));
     this.logTimeMs = logTimeMs;
     horizonMs = logTimeMs;
   }
@@ -60,9 +66,9 @@ final class BatchState {
    * Returns a view of a replay's state, whose own writes take effect with {@link #mergeOverlay}.
    */
   BatchState createOverlay() {
-    BatchState overlay = createForReplay(startState);
+    BatchState overlay = new BatchState(startState, logTimeMs, readState.reader);
+    overlay.chargesProofs = false;
     overlay.parentWrites = writes;
-    overlay.readState = readState;
     return overlay;
   }
 

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * batch, so the collector never copies them. It is thread-safe.
  */
 final class LoadedNodes {
-  /** Only offline work reads more without a commit. It then reads some records twice. */
-  private static final long MAX_BYTES = 4 << 20;
+  /** Holds the records of about 2,500 keys. Beyond this, some are read twice. */
+  private static final long MAX_BYTES = 8 << 20;
 
   private final Map<TrieNode, TrieNode> nodes = new HashMap<>();
   private long usedBytes;
@@ -25,7 +25,7 @@ final class LoadedNodes {
       nodes.clear();
       usedBytes = 0;
     }
-    usedBytes += loadedCopy instanceof Page ? loadedCopy.byteCount : TrieNode.PAGE_BYTES;
+    usedBytes += NodeCache.countRecordBytes(loadedCopy);
     nodes.put(loadedCopy, loadedCopy);
   }
 }

@@ -91,7 +91,7 @@ public final class NodeCache {
     if (node.isStored()) {
       return;
     }
-    node.cachedBytes = (char) (NODE_BYTES + countContentBytes(node));
+    node.cachedBytes = (char) countRecordBytes(node);
     usedBytes += node.cachedBytes;
     // Only a second access protects a node, so that one-time reads do not displace the busy nodes.
     node.clearUsage();
@@ -138,6 +138,11 @@ public final class NodeCache {
     node.cachedBytes = 0;
   }
 
+  /** Returns the heap of a loaded node that starts a record. */
+  static int countRecordBytes(TrieNode node) {
+    return NODE_BYTES + countContentBytes(node);
+  }
+
   private static int countContentBytes(TrieNode node) {
     return switch (node) {
       case DirectoryNode directory ->
@@ -150,7 +155,7 @@ public final class NodeCache {
 
   private static int countChildBytes(@Nullable TrieNode child) {
     return child instanceof DirectoryNode directory && !directory.startsRecord()
-        ? NODE_BYTES + countContentBytes(directory)
+        ? countRecordBytes(directory)
         : NODE_BYTES;
   }
 }

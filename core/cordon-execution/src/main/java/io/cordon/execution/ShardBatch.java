@@ -26,6 +26,7 @@ final class ShardBatch {
   private final ExecutionConfig config;
   private final ObjectSet objects;
   private final ObjectState startState;
+  private final TrieReader batchReader;
   private final NavigableMap<Integer, OpenObject> openObjects = new TreeMap<>();
   private final List<EncodedBlock> changeBlocks = new ArrayList<>();
   private OptionalLong retentionMs = OptionalLong.empty();
@@ -40,6 +41,7 @@ final class ShardBatch {
     this.cluster = cluster;
     this.entry = entry;
     this.config = config;
+    batchReader = state.reader.withLoadedNodes();
     if (!state.hasLayout(cluster.hasObjectDirectories())) {
       objects = ObjectSet.ofRange(0, 0);
       startState = state;
@@ -57,6 +59,11 @@ final class ShardBatch {
   /** Returns the state before the first request. */
   ObjectState getStartState() {
     return startState;
+  }
+
+  /** Returns the start state for reads that join no proof, and whose records the requests reuse. */
+  ObjectState getUnrecordedState() {
+    return new ObjectState(startState.rootNode, batchReader.withoutRecorder());
   }
 
   boolean hasObject(int object) {
@@ -100,7 +107,8 @@ final class ShardBatch {
     if (openObjects.get(object) instanceof OpenObject open) {
       return open;
     }
-    BatchState state = new BatchState(startState.getObjectState(object), entry.getLogTimeMs());
+    BatchState state =
+        new BatchState(startState.getObjectState(object), entry.getLogTimeMs(), batchReader);
     usedUnits += state.applyRetention(retentionMs, ExpiryHorizon.getMinHorizonMs(config));
     ChangeRecorder recorder =
         entry.getRecordsChanges()

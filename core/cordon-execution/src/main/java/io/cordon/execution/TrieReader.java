@@ -58,6 +58,10 @@ final class TrieReader {
     return new TrieReader(store, object, newRecorder, /* loadedNodes= */ null).withLoadedNodes();
   }
 
+  TrieReader withoutRecorder() {
+    return new TrieReader(store, object, /* recorder= */ null, loadedNodes);
+  }
+
   Lookup findEntry(TrieNode root, KeyHash key) {
     PageLookup page = findPage(root, key, /* countsEntries= */ false);
     return new Lookup(

@@ -179,7 +179,7 @@ public final class GroupCache {
     return (int) (position / slabBytes % slabs.length);
   }
 
-  /** Returns the slot that has the key, or else the one of its bucket with the oldest group. */
+  /** Returns the slot that has the key, or else one of its bucket that is unused or the oldest. */
   private int findSlot(int storeNumber, RecordAddress address) {
     long hash =
         (Long.rotateLeft(combineIds(storeNumber, address) * FIBONACCI_MULTIPLIER, 31)
@@ -191,7 +191,7 @@ public final class GroupCache {
       if (hasKey(slot, storeNumber, address)) {
         return slot;
       }
-      if (index[slot + 2] < index[oldestSlot + 2]) {
+      if (index[slot] == 0 || index[slot + 2] < index[oldestSlot + 2]) {
         oldestSlot = slot;
       }
     }

@@ -61,7 +61,7 @@ class GroupCacheTest {
   void aSuccessorOfTheSameSizeTakesTheSpaceOfItsGroup() {
     GroupCache cache = new GroupCache(50_000);
     cache.addGroup(0, createAddress(0), new StoredGroup(createBytes(0)));
- cache.addGroup(0, createAddress(1), new StoredGroup(createBytes(1)));
+    cache.addGroup(0, createAddress(1), new StoredGroup(createBytes(1)));
     // Keys that differ by 961 have groups of one size.
     for (int key = 961; key < 1_000_000; key += 961) {
       RecordAddress older = createAddress(key - 961);
