@@ -8,6 +8,8 @@ import io.cordon.client.Outcome;
 import io.cordon.client.ReceiptRecords;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.prescriptions.PrescriptionRequest;
+import io.cordon.protocol.ClusterIdentity;
+import io.cordon.protocol.EpochChain;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.crypto.Digests;
@@ -23,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class StoredReceiptTest {
   private static final int REQUEST_COUNT = 60;
 
-  private TestCluster cluster;
+  /** It knows the epoch that the upgrade starts, as from the client's {@code epochs.json}. */
+  private ClusterIdentity identity;
 
   @Test
   void aRecordWithOnlyTheSignaturesOfFMembersIsRejected() throws InvalidMessageException {
@@ -65,9 +68,8 @@ class StoredReceiptTest {
   }
 
   private boolean isForgeable(VerifiableRecord record) throws InvalidMessageException {
-    Roster roster = ReceiptRecords.verifyRecord(cluster.getIdentity(), record);
-    return ReceiptRecords.isForgeable(
-        cluster.getIdentity(), record.getReceipt().getReceipt(), roster);
+    Roster roster = ReceiptRecords.verifyRecord(identity, record);
+    return ReceiptRecords.isForgeable(identity, record.getReceipt().getReceipt(), roster);
   }
 
   private void assertEndorsementsRequired(VerifiableRecord record) throws InvalidMessageException {
@@ -75,15 +77,16 @@ class StoredReceiptTest {
     for (int formatVersion : List.of(1, 2)) {
       VerifiableRecord.Builder stripped = record.toBuilder().setFormatVersion(formatVersion);
       stripped.getReceiptBuilder().getReceiptBuilder().clearEndorsements();
-      assertThatThrownBy(() -> ReceiptRecords.verifyRecord(cluster.getIdentity(), stripped.build()))
+      assertThatThrownBy(() -> ReceiptRecords.verifyRecord(identity, stripped.build()))
           .hasMessageContaining("too few valid endorsements");
     }
   }
 
   /** Sends a request every 100 ms, and submits {@code actions} after the tenth. */
   private List<VerifiableRecord> collectRecords(
-      int protocolVersion, int groupSize, OperatorAction.Builder... actions) {
-    cluster =
+      int protocolVersion, int groupSize, OperatorAction.Builder... actions)
+      throws InvalidMessageException {
+    TestCluster cluster =
         TestCluster.newBuilder()
             .setProtocolVersion(protocolVersion)
             .setDomains(10, 1)
@@ -115,6 +118,8 @@ class StoredReceiptTest {
           simulation.cluster.runUntil(() -> outcomes.size() == REQUEST_COUNT, 6_000);
         });
     assertThat(outcomes).hasSize(REQUEST_COUNT).hasOnlyElementsOfType(Outcome.Certified.class);
+    EpochChain chain = ((Outcome.Certified) outcomes.getLast()).state().getChain();
+    identity = cluster.getIdentity().withKnownEpochs(chain.getChanges());
     return outcomes.stream().map(outcome -> ((Outcome.Certified) outcome).toRecord()).toList();
   }
 }
