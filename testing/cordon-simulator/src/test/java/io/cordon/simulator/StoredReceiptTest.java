@@ -77,6 +77,9 @@ class StoredReceiptTest {
     for (int formatVersion : List.of(1, 2)) {
       VerifiableRecord.Builder stripped = record.toBuilder().setFormatVersion(formatVersion);
       stripped.getReceiptBuilder().getReceiptBuilder().clearEndorsements();
+      if (formatVersion == 1) {
+        stripped.addAllEpochs(identity.getKnownChain().getChanges());
+      }
       assertThatThrownBy(() -> ReceiptRecords.verifyRecord(identity, stripped.build()))
           .hasMessageContaining("too few valid endorsements");
     }
