@@ -65,7 +65,7 @@ final class QueryHandler {
     long nowMs = context.environment().getMonotonicTimeMs();
     long sourceId = connection.getSourceId();
     for (QueryBudget budget : budgets) {
-      if (budget.tryAdmitQuery(sourceId, nowMs)) {
+      if (budget.tryAdmitQuery(sourceId, call, nowMs)) {
         if (call.hasBackupQuery()) {
           // A refusal is small, and only an authorized client gets more, so no size is charged.
           dataQueries.answerBackupQuery(
@@ -81,7 +81,7 @@ final class QueryHandler {
             answer -> {
               ByteString reply = encodeReply(call, answer);
               budget.chargeReply(
-                  sourceId, reply.size(), context.environment().getMonotonicTimeMs());
+                  sourceId, call, reply.size(), context.environment().getMonotonicTimeMs());
               connection.send(reply);
             };
         if (call.hasStateQuery() && standby.isFormerStandby()) {

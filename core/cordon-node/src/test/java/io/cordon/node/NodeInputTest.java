@@ -15,6 +15,7 @@ import io.cordon.protocol.proto.DrainCommand;
 import io.cordon.protocol.proto.DrainInstruction;
 import io.cordon.protocol.proto.HostQuery;
 import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.StateQuery;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.protocol.runtime.ClientConnection;
 import io.cordon.replica.host.InitialStateSource;
@@ -84,6 +85,26 @@ class NodeInputTest {
       answerCount += sendQuery(7) ? 1 : 0;
     }
     assertThat(answerCount).isBetween(250, 260);
+  }
+
+  @Test
+  void aThousandNewClientsOfOneAddressGetTheStateAtOnce() {
+    ByteString query =
+        ClientMessage.newBuilder()
+            .setStateQuery(StateQuery.getDefaultInstance())
+            .build()
+            .toByteString();
+    for (int host : List.of(2, 4, 6, 0)) {
+      node =
+          cluster
+              .getHost(host)
+              .start(context -> new Node(context, _ -> Optional.empty(), InitialStateSource.NONE));
+    }
+    assertThat(cluster.runUntil(() -> sendCall(0, query).hasState(), 10_000)).isTrue();
+
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(sendCall(7, query).hasState()).isTrue();
+    }
   }
 
   @Test
