@@ -58,6 +58,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Hedging without amplifying overload](client-hedging.md)
 - [The host scheduler](host-scheduler.md)
 - [Floods](flood.md)
+- [Strangers and restricted domains](strangers.md)
 - [The cost of the flood defences without an attack](fault-free-cost.md)
 
 ## Storage and the platform
@@ -72,6 +73,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [The write-ahead log](write-ahead-log.md)
 - [The durability fixes: simulation and cost](durability-fixes.md)
 - [Transport](transport.md)
+- [The cost of a message](message-cost.md)
 - [JVM options](jvm-options.md)
 - [Compiling fault handling before the first fault](aot-cache.md)
 - [What the code assumes about its libraries](library-assumptions.md)

@@ -48,6 +48,19 @@ hosts without the cache had the most. Figures are for seconds 4 to 10 of the flo
 So the cache does not remove C2's work: the JVM optimizes a trained method only after 2,048 calls. Delaying that frees idle time, but slows the
 event loop, and timers were no less late.
 
+## With shards
+
+The training now has 13 domains, four shards, a split and `mixed`. Ten managers ran `mixed` from three other domains on four cores, and two used each cache.
+`-XX:AOTMode=on`, which refuses to start without a usable cache, showed that the test kit's launcher uses it.
+
+| methods compiled in the attack's first 15 s | C1 | C2 |
+|---|---|---|
+| The earlier training | 300; 311 | 340; 326 |
+| **With shards** | 268; 288 | 268; 283 |
+
+The gain is small. Of one host's 268 methods for C2, 218 were trained and had only reached their 2,048 calls, and three compiled methods were discarded by a trap.
+So most of C2's work at an attack is code that becomes hot, which no training removes.
+
 ## What failed
 
 - **Initializing all trained classes at the start was a serious regression.** It queued thousands of methods, and C1's time for each grew with the queue. On 400
