@@ -55,6 +55,7 @@ Each entry records one decision or check, with its options and measurements as t
 ## Load and floods
 
 - [One admission policy](admission.md)
+- [Rotating proposers, and admission under attack](proposer-rotation.md)
 - [Hedging without amplifying overload](client-hedging.md)
 - [The host scheduler](host-scheduler.md)
 - [Floods](flood.md)

@@ -313,6 +313,7 @@ public final class ReplicaHost {
         ManagerMessage.newBuilder()
             .setCallId(callId)
             .setAuditResult(result)
+            .setBusyPercent(context.load.getBusyPercent())
             .build()
             .toByteString());
   }

@@ -119,9 +119,6 @@ class RedundantCallsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "A proposer with a batch in every round never refills its reserve",
-      messagePattern = "latency of another client")
   void aSecondClientsBurstToAllMembersDelaysNoOtherClientOfBusyProposers() {
     IntConsumer load =
         _ -> {

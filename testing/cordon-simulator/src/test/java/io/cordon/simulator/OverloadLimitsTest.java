@@ -54,9 +54,6 @@ class OverloadLimitsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "After a step in a link's delay, busy proposers refuse requests as overloaded",
-      messagePattern = "failed requests after the step")
   void aStepInTheDelayOfAClientsLinkFailsNoRequest() {
     assertThat(countFailuresWithDelayStep(/* stepMs= */ 1_200))
         .as("failed requests after the step")

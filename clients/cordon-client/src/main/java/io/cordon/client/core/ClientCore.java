@@ -91,8 +91,8 @@ public final class ClientCore {
     this.environment = environment;
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     pushback = new Pushback(environment.getMonotonicTimeMs());
-    proposers = new ProposerSelector(health);
     tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
+    proposers = new ProposerSelector(health, tracker::listFreeLearners);
     retries =
         new RetryPolicy(
             health,
@@ -183,6 +183,7 @@ public final class ClientCore {
   }
 
   public void onMessage(int host, ManagerMessage message) {
+    proposers.recordReports(host, message, environment.getMonotonicTimeMs());
     ReceiptReplies.splitReplies(message, reply -> onReply(host, reply));
   }
 
@@ -327,6 +328,7 @@ public final class ClientCore {
     pending.firstSendLogTimeMs = tracker.getLogTimeMs();
     pending.firstSendHistoryLength = state.getStatement().getSummary().getHistoryLength();
     sendRequest(pending, retries.planFirstSend(pending, view, nowMs), nowMs);
+    proposers.takeHostToQuery(view, pending.turn, nowMs).ifPresent(auditor::sendEmptyAudit);
   }
 
   private void sendNextAttempt(PendingRequest pending, Attempt last, long nowMs) {

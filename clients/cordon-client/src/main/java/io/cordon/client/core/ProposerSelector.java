@@ -1,6 +1,7 @@
 package io.cordon.client.core;
 
 import io.cordon.protocol.Views;
+import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ResultHeader;
@@ -11,14 +12,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the member that receives a request. Members are ranked by a hash of the shard and their
  * domain, so all clients agree, and a view change leaves the order of the others as it was.
  *
- * <p>Every client sees a shard's {@link RequestRate} in its receipts, and spreads the requests of a
- * hot shard over more of the leading members.
+ * <p>Every client gets a shard's {@link RequestRate} with its receipts, and spreads the requests of
+ * a hot shard over more of the leading members. If they propose for little else, the holders take
+ * turns in time; see {@link ProposerRotation}.
  */
 final class ProposerSelector {
   /** At this rate, client traffic takes a tenth of a small host's core. */
@@ -27,6 +31,15 @@ final class ProposerSelector {
   /** A shard spreads only until each part is a third of a member's average load. */
   private static final int PARTS_PER_HOST = 3;
 
+  /** Rotating proposers send about as many batches as this many that propose at once. */
+  private static final int MIN_ROTATING_PROPOSERS = 3;
+
+  private static final int SHEDDING_HOSTS_PER_MEMBER = 2;
+  private static final int REQUESTS_PER_LOAD_QUERY = 16;
+
+  /** Each proposer builds its own proofs, so a shard that needs endorsers does not rotate. */
+  private static final long ENDORSER_MEMORY_MS = 10_000;
+
   private static final long RECEIPT_HALF_LIFE_MS = 1_000;
   private static final long LEARNER_MEMORY_MS = 4_000;
 
@@ -34,36 +47,88 @@ final class ProposerSelector {
     long viewNumber = -1;
     List<Integer> rankedHosts = List.of();
     int proposerCount = 1;
+
+    /** The hosts of the rotation, members first, or none if the shard's proposers are fixed. */
+    List<Integer> rotatingHosts = List.of();
+
+    /** The order of {@link #rotatingHosts} for the last slot that was ranked, or empty. */
+    List<Integer> slotHosts = List.of();
+
+    int slot;
     int requestCount;
     int receiptCount;
     final RequestRate rate = new RequestRate();
     long lastReceiptMs = Long.MIN_VALUE;
     long latestAnsweredSendMs = Long.MIN_VALUE / 2;
 
+    long endorserReceiptMs = Long.MIN_VALUE / 2;
     long nextFreeHedgeMs = Long.MIN_VALUE;
     int answeringLearner = -1;
     long learnerReceiptMs = Long.MIN_VALUE / 2;
   }
 
   private final HostHealth health;
+  private final ProposerRotation rotation;
+  private final IntFunction<List<Integer>> freeLearners;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Integer, Integer> receiptCountsByHost = new HashMap<>();
   private long nextDecayMs = Long.MIN_VALUE;
 
-  ProposerSelector(HostHealth health) {
+  /** {@code freeLearners} lists a shard's complete learners whose hosts have no member. */
+  ProposerSelector(HostHealth health, IntFunction<List<Integer>> freeLearners) {
     this.health = health;
+    this.freeLearners = freeLearners;
+    rotation = new ProposerRotation(health);
   }
 
-  /** Returns the index, among the shard's proposers, of the one for a new request. */
+  /** Returns the number that selects one of the shard's fixed proposers for a new request. */
   int takeTurn(View view) {
+    return getEntry(view).requestCount++;
+  }
+
+  /**
+   * Returns the best host of the current slot that returns receipts or whose probe is due, or
+   * nothing if the shard's proposers are fixed.
+   */
+  OptionalInt findSlotOwner(View view, IntPredicate isExcluded, long nowMs) {
     Entry entry = getEntry(view);
-    return Math.floorMod(entry.requestCount++, entry.proposerCount);
+    if (entry.rotatingHosts.isEmpty()) {
+      return OptionalInt.empty();
+    }
+    int slot = rotation.getSlot(entry.rate.getRequestsPerSecond(), nowMs);
+    if (slot != entry.slot || entry.slotHosts.isEmpty()) {
+      entry.slot = slot;
+      entry.slotHosts = rotation.rankHosts(entry.rotatingHosts, view.getShard(), slot, nowMs);
+    }
+    return findUsableHost(entry.slotHosts, isExcluded, nowMs);
+  }
+
+  /**
+   * As {@link #findSlotOwner}, for a shard that sheds requests. Its proposers' short queues need a
+   * steady supply, so each request is a slot, and fewer hosts take part.
+   */
+  OptionalInt findSheddingOwner(View view, int turn, long nowMs) {
+    List<Integer> hosts = getEntry(view).rotatingHosts;
+    int hostCount = Math.min(hosts.size(), SHEDDING_HOSTS_PER_MEMBER * view.getMembersCount());
+    return findUsableHost(
+        rotation.rankHosts(hosts.subList(0, hostCount), view.getShard(), turn, nowMs),
+        _ -> false,
+        nowMs);
+  }
+
+  /** Returns a host of the rotation whose load is unknown, for a few of the turns. */
+  OptionalInt takeHostToQuery(View view, int turn, long nowMs) {
+    List<Integer> hosts = getEntry(view).rotatingHosts;
+    return hosts.isEmpty() || turn % REQUESTS_PER_LOAD_QUERY != 0
+        ? OptionalInt.empty()
+        : rotation.takeHostToQuery(hosts, nowMs);
   }
 
   /** Returns an unsuspected member, or a better-ranked one whose probe is due. */
   OptionalInt findFirstHost(View view, int turn, long nowMs) {
-    int skipCount = turn;
-    for (int host : getEntry(view).rankedHosts) {
+    Entry entry = getEntry(view);
+    int skipCount = Math.floorMod(turn, entry.proposerCount);
+    for (int host : entry.rankedHosts) {
       if (health.isSuspected(host) ? health.tryAcquireProbe(host, nowMs) : skipCount-- == 0) {
         return OptionalInt.of(host);
       }
@@ -87,13 +152,26 @@ final class ProposerSelector {
 
   /** Returns the proposer among the members that are at worst slow. */
   OptionalInt findUsualHost(View view, int turn, long nowMs) {
+    Entry entry = getEntry(view);
+    int index = Math.floorMod(turn, entry.proposerCount);
     int hostCount = 0;
-    for (int host : getEntry(view).rankedHosts) {
-      if (isAtWorstSlow(host, nowMs) && hostCount++ == turn) {
+    for (int host : entry.rankedHosts) {
+      if (isAtWorstSlow(host, nowMs) && hostCount++ == index) {
         return OptionalInt.of(host);
       }
     }
-    return hostCount == 0 ? OptionalInt.empty() : findUsualHost(view, turn % hostCount, nowMs);
+    return hostCount == 0 ? OptionalInt.empty() : findUsualHost(view, index % hostCount, nowMs);
+  }
+
+  /** Takes the untrusted load figures of a reply. */
+  void recordReports(int host, ManagerMessage reply, long nowMs) {
+    if (reply.hasReceipt() || reply.hasAuditResult()) {
+      rotation.recordLoad(host, reply.getBusyPercent(), nowMs);
+    }
+    int shard = reply.getReceipt().getHeader().getShard();
+    if (reply.hasReceipt() && Integer.compareUnsigned(shard, entries.size()) < 0) {
+      getEntry(shard).rate.recordReport(host, reply.getShardRequestsPerSecond());
+    }
   }
 
   /**
@@ -131,6 +209,10 @@ final class ProposerSelector {
     return true;
   }
 
+  boolean isRotating(int shard) {
+    return !getEntry(shard).rotatingHosts.isEmpty();
+  }
+
   boolean hasReceiptSince(int shard, long timeMs) {
     return getEntry(shard).lastReceiptMs >= timeMs;
   }
@@ -156,13 +238,22 @@ final class ProposerSelector {
     Entry entry = getEntry(header.getShard());
     entry.receiptCount++;
     entry.lastReceiptMs = nowMs;
-    if (entry.rate.recordReceipt(header.getHeight(), nowMs, receipt.getPath().getLeafCount())) {
-      int neededCount =
-          1 + (int) (entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER);
-      entry.proposerCount =
-          Math.max(
-              1,
-              Math.min(neededCount, saturated ? entry.proposerCount : countUsefulProposers(entry)));
+    rotation.recordLogTime(receipt.getResult().getLogTimeMs(), nowMs);
+    if (receipt.getEndorsementsList().stream().anyMatch(item -> item.getReplicaId() == 0)) {
+      entry.endorserReceiptMs = nowMs;
+      setRotating(header.getShard(), false);
+    }
+    if (entry.rate.updateEstimate(nowMs)) {
+      int neededCount = 1 + entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER;
+      int usefulCount = saturated ? entry.proposerCount : countUsefulProposers(entry);
+      entry.proposerCount = Math.max(1, Math.min(neededCount, usefulCount));
+      if (!saturated) {
+        setRotating(
+            header.getShard(),
+            entry.proposerCount >= MIN_ROTATING_PROPOSERS
+                && nowMs - entry.endorserReceiptMs >= ENDORSER_MEMORY_MS
+                && usefulCount == entry.rankedHosts.size());
+      }
     }
     if (!entry.rankedHosts.contains(host)) {
       entry.answeringLearner = host;
@@ -191,6 +282,25 @@ final class ProposerSelector {
             Math.min(
                 memberCount,
                 Math.ceilDiv((long) PARTS_PER_HOST * memberCount * entry.receiptCount, groupCount));
+  }
+
+  private void setRotating(int shard, boolean rotating) {
+    Entry entry = getEntry(shard);
+    entry.slotHosts = List.of();
+    entry.rotatingHosts =
+        rotating
+            ? Stream.concat(entry.rankedHosts.stream(), freeLearners.apply(shard).stream()).toList()
+            : List.of();
+  }
+
+  private OptionalInt findUsableHost(List<Integer> hosts, IntPredicate isExcluded, long nowMs) {
+    for (int host : hosts) {
+      if (!isExcluded.test(host)
+          && (isAtWorstSlow(host, nowMs) || health.tryAcquireProbe(host, nowMs))) {
+        return OptionalInt.of(host);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   private boolean isAtWorstSlow(int host, long nowMs) {
@@ -222,6 +332,7 @@ final class ProposerSelector {
                       Member::getDomain, Views.createProposerOrder(view.getShard())))
               .map(Member::getHost)
               .toList();
+      setRotating(view.getShard(), isRotating(view.getShard()));
     }
     return entry;
   }

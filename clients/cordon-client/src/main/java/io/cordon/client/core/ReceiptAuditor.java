@@ -209,6 +209,12 @@ public final class ReceiptAuditor {
     return audit;
   }
 
+  /** The reply has the host's load. */
+  void sendEmptyAudit(int host) {
+    sendMessage(
+        host, ClientMessage.newBuilder().setReceiptAudit(ReceiptAudit.getDefaultInstance()));
+  }
+
   void onResult(int host, AuditResult result) {
     for (ByteString digest : result.getConfirmedDigestsList()) {
       if (auditsByDigest.get(digest) instanceof Audit audit) {

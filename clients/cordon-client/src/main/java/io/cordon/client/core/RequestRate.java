@@ -1,43 +1,36 @@
 package io.cordon.client.core;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
- * Estimates the requests a second that all clients send to one shard, from this client's receipts:
- * the rate of heights times the mean size of a batch.
+ * The requests a second that all clients send to one shard: the median of what its proposers have
+ * reported. A client cannot derive it from its own receipts, whose batches may be atypical.
  */
 final class RequestRate {
   private static final long WINDOW_MS = 2_000;
-  private static final double WINDOW_WEIGHT = 0.5;
 
-  private long startHeight;
-  private long startMs;
-  private int receiptCount;
+  private final Map<Integer, Integer> ratesByHost = new HashMap<>();
+  private long windowEndMs = Long.MIN_VALUE;
+  private int requestsPerSecond;
 
-  /** A receipt is more likely to come from a large batch, so it counts as a fraction of one. */
-  private double batchCount;
+  /** {@code reportedRate} is untrusted. */
+  void recordReport(int host, int reportedRate) {
+    ratesByHost.put(host, Math.max(0, reportedRate));
+  }
 
-  private double requestsPerSecond;
-
-  /** Returns whether the estimate has been updated. */
-  boolean recordReceipt(long height, long nowMs, int batchSize) {
-    receiptCount++;
-    batchCount += 1.0 / batchSize;
-    long elapsedMs = nowMs - startMs;
-    if (startHeight > 0 && elapsedMs < WINDOW_MS) {
+  /** Returns whether a window has ended, and given a new estimate. */
+  boolean updateEstimate(long nowMs) {
+    if (nowMs < windowEndMs || ratesByHost.isEmpty()) {
       return false;
     }
-    if (startHeight > 0) {
-      double sample =
-          (double) (height - startHeight) * receiptCount / batchCount * 1e3 / (double) elapsedMs;
-      requestsPerSecond += WINDOW_WEIGHT * (sample - requestsPerSecond);
-    }
-    startHeight = height;
-    startMs = nowMs;
-    receiptCount = 0;
-    batchCount = 0;
+    requestsPerSecond = ratesByHost.values().stream().sorted().toList().get(ratesByHost.size() / 2);
+    ratesByHost.clear();
+    windowEndMs = nowMs + WINDOW_MS;
     return true;
   }
 
-  double getRequestsPerSecond() {
+  int getRequestsPerSecond() {
     return requestsPerSecond;
   }
 }

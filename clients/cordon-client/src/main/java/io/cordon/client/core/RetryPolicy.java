@@ -91,6 +91,13 @@ final class RetryPolicy {
         || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
       return planQueueing(pending, view, nowMs);
     }
+    OptionalInt owner =
+        proposers.findSlotOwner(view, host -> isAvoided(pending, host, nowMs), nowMs);
+    if (owner.isPresent()) {
+      pending.probesSuspectedHost =
+          health.isSuspected(owner.getAsInt()) && !health.isDelivering(owner.getAsInt(), nowMs);
+      return new Send(owner.getAsInt());
+    }
     OptionalInt first = proposers.findFirstHost(view, pending.turn, nowMs);
     if (first.isEmpty()) {
       return planQueueing(pending, view, nowMs);
@@ -110,6 +117,12 @@ final class RetryPolicy {
     return new Send(host);
   }
 
+  private boolean isAvoided(PendingRequest pending, int host, long nowMs) {
+    return pending.isTriedInPass(host)
+        || pushback.hasBacklog(host, nowMs)
+        || pushback.isRefusing(REFUSAL_REASON_UNAVAILABLE, pending, host, nowMs);
+  }
+
   private Send planMove(PendingRequest pending, View view, long nowMs) {
     OptionalInt host = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
     pending.leavesSlowHost = host.isPresent() && !health.isSuspected(host.getAsInt());
@@ -120,6 +133,10 @@ final class RetryPolicy {
 
   /** Without an idle member, all clients return to the same proposers. */
   private Send planQueueing(PendingRequest pending, View view, long nowMs) {
+    OptionalInt owner = proposers.findSheddingOwner(view, pending.turn, nowMs);
+    if (owner.isPresent()) {
+      return new Send(owner.getAsInt(), getQueueingAdmission(pending, nowMs));
+    }
     int host =
         proposers
             .findUsualHost(view, pending.turn, nowMs)
@@ -245,6 +262,11 @@ final class RetryPolicy {
   }
 
   private @Nullable Send planFailover(PendingRequest pending, View view, long nowMs) {
+    if (pending.attempts.size() == 1
+        && findNextOwner(pending, view, nowMs) instanceof OptionalInt owner
+        && owner.isPresent()) {
+      return new Send(owner.getAsInt());
+    }
     // Refused hedges do not keep a request from the queue of another member.
     RefusalReason reason =
         pending.refusedQueueing ? pending.shedReason : REFUSAL_REASON_UNAVAILABLE;
@@ -259,10 +281,16 @@ final class RetryPolicy {
   }
 
   private @Nullable Send planHedge(PendingRequest pending, Attempt waiting, View view, long nowMs) {
+    // New requests test every host of a rotation, so a hedge can help only once one is answered.
+    boolean waitsForShard =
+        proposers.isRotating(pending.shard)
+            && proposers.getOvertakenMs(pending.shard, waiting.lastSendMs) <= 0;
+    OptionalInt owner = waitsForShard ? OptionalInt.empty() : findNextOwner(pending, view, nowMs);
     OptionalInt proposer = findProposerAfterProbe(pending, view, nowMs);
-    int host = proposer.orElseGet(() -> selectAnyHost(pending, view, nowMs));
+    int host = owner.orElseGet(() -> proposer.orElseGet(() -> selectAnyHost(pending, view, nowMs)));
     boolean silent =
-        !pending.isTriedInPass(host)
+        !waitsForShard
+            && !pending.isTriedInPass(host)
             && (proposer.isPresent() || isSilent(waiting.host, host, nowMs))
             && !pushback.isShedding(pending.shard, nowMs);
     if (silent && health.getSilenceMs(waiting.host) >= RETRY_DELAY_MS) {
@@ -272,8 +300,12 @@ final class RetryPolicy {
         pending.shard, waiting.lastSendMs, hedging.getUnprovenHedgeDelayMs(), nowMs)) {
       return new Send(host);
     }
-    if (isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
-        || pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs)) {
+    if (waitsForShard) {
+      return null;
+    }
+    if (owner.isEmpty()
+        && (isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
+            || pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs))) {
       OptionalInt idleHost = selectIdleHost(REFUSAL_REASON_OVERLOADED, pending, view, nowMs);
       if (idleHost.isEmpty() && pending.refusedQueueing) {
         idleHost = selectIdleLearner(pending, view, nowMs);
@@ -287,8 +319,26 @@ final class RetryPolicy {
             || (isLost(pending, waiting, nowMs)
                 && hedging.tryAcquireRetry(pending.shard, host, nowMs))
             || hedging.tryAcquireHedge(nowMs)
-        ? new Send(host, Admission.ADMISSION_IF_IDLE)
+        ? new Send(
+            host, owner.isPresent() ? Admission.ADMISSION_DEFAULT : Admission.ADMISSION_IF_IDLE)
         : null;
+  }
+
+  /**
+   * Returns the host that is getting the shard's new requests, unless the shard may be overloaded.
+   * A repeat adds no batch and starts no queue there, so that host need not be idle.
+   */
+  private OptionalInt findNextOwner(PendingRequest pending, View view, long nowMs) {
+    return pending.refusedQueueing
+            || pushback.isShedding(pending.shard, nowMs)
+            || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
+        ? OptionalInt.empty()
+        : proposers.findSlotOwner(
+            view,
+            host ->
+                isAvoided(pending, host, nowMs)
+                    || (health.isSuspected(host) && !health.isDelivering(host, nowMs)),
+            nowMs);
   }
 
   /**

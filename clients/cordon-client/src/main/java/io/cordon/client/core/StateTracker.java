@@ -14,6 +14,7 @@ import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.ShardLearners;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -146,6 +147,20 @@ final class StateTracker {
     return detailedState == null
         ? ShardLearners.getDefaultInstance()
         : Views.getLearners(detailedState.getGlobalState(), shard);
+  }
+
+  /** Returns the hosts of the shard's complete learners that no group needs for its quorum. */
+  List<Integer> listFreeLearners(int shard) {
+    List<Integer> hosts = new ArrayList<>(getLearners(shard).getCompleteHostsList());
+    if (state != null) {
+      state
+          .listViews()
+          .forEach(
+              view ->
+                  view.getMembersList()
+                      .forEach(member -> hosts.remove((Integer) member.getHost())));
+    }
+    return hosts;
   }
 
   boolean hasExclusionAlarm() {

@@ -2,17 +2,21 @@ package io.cordon.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.protocol.proto.ManagerMessage;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.View;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposerSelectorTest {
+  private static final List<Integer> LEARNERS = IntStream.range(20, 34).boxed().toList();
+
   private final View view = new ScriptedHosts(2, 1).authority.getView(0);
-  private final ProposerSelector selector = new ProposerSelector(new HostHealth());
-  private long height;
+  private final HostHealth health = new HostHealth();
+  private final ProposerSelector selector = new ProposerSelector(health, _ -> LEARNERS);
   private long timeMs;
   private boolean saturated;
 
@@ -20,47 +24,119 @@ class ProposerSelectorTest {
   void aSaturatedGroupGetsNoFurtherProposer() {
     assertThat(countProposers()).isEqualTo(1);
     saturated = true;
-    recordBatches(72, 700, 8_000);
+    recordReceipts(700, 8_000);
     assertThat(countProposers()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {5, 72, 250})
-  void aHighRateSpreadsAnObjectAtAnyBatchSizeAndALowOneMergesItAgain(int batchSize) {
+  @Test
+  void aHighRateSpreadsAShardAndALowOneMergesItAgain() {
     assertThat(countProposers()).isEqualTo(1);
-    recordBatches(batchSize, 700, 8_000);
-    assertThat(countProposers()).isEqualTo(3);
-    recordBatches(4, 100, 8_000);
+    recordReceipts(400, 4_000);
+    assertThat(countProposers()).isEqualTo(2);
+    recordReceipts(700, 4_000);
+    assertThat(countProposers()).isEqualTo(view.getMembersCount() + LEARNERS.size());
+    recordReceipts(100, 4_000);
     assertThat(countProposers()).isEqualTo(1);
+  }
+
+  @Test
+  void aBusyShardHasOneProposerAtATime() {
+    startRotation();
+
+    assertThat(IntStream.range(0, 20).map(_ -> findProposer(timeMs)).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aSheddingShardHasTwiceAsManyProposersAsMembers() {
+    startRotation();
+
+    assertThat(
+            IntStream.range(0, 500)
+                .map(turn -> selector.findSheddingOwner(view, turn, timeMs).orElseThrow())
+                .distinct())
+        .hasSize(2 * view.getMembersCount());
+  }
+
+  @Test
+  void aSilentOwnerGetsOnlyProbes() {
+    startRotation();
+    int owner = findProposer(timeMs);
+    health.recordDisconnect(owner, timeMs);
+
+    assertThat(IntStream.range(0, 999).map(delayMs -> findProposer(timeMs + delayMs)))
+        .doesNotContain(owner);
+    assertThat(IntStream.range(1_000, 100_000).map(delayMs -> findProposer(timeMs + delayMs)))
+        .filteredOn(host -> host == owner)
+        .hasSizeBetween(1, 20);
+  }
+
+  @Test
+  void aMinorityOfFalseRatesEndsNoRotation() {
+    startRotation();
+    for (long endMs = timeMs + 3_000; timeMs < endMs; timeMs += 50) {
+      for (int index = 0; index < view.getMembersCount(); index++) {
+        recordReceipt(view.getMembers(index), index < 4 ? 1_000 : 0);
+      }
+      assertThat(selector.isRotating(0)).isTrue();
+    }
+  }
+
+  @Test
+  void aShardThatNeedsEndorsersHasFixedProposers() {
+    startRotation();
+    Receipt.Builder receipt = Receipt.newBuilder();
+    receipt.addEndorsementsBuilder().setHost(12);
+    selector.recordReceipt(receipt.build(), 0, saturated, timeMs, timeMs);
+
+    recordReceipts(1_000, 9_000);
+    assertThat(countProposers()).isEqualTo(5);
+    recordReceipts(1_000, 4_000);
+    assertThat(selector.isRotating(0)).isTrue();
   }
 
   @Test
   void aHighRateInAnEmptyViewLeavesAProposerForTheNextView() {
     int expectedHost = selector.findFirstHost(view, selector.takeTurn(view), 0).orElseThrow();
     selector.selectNextHost(view.toBuilder().setNumber(2).clearMembers().build(), _ -> false, 0);
-    recordBatches(500, 50_000, 3_000);
+    recordReceipts(50_000, 3_000);
     View nextView = view.toBuilder().setNumber(3).build();
     assertThat(selector.findFirstHost(nextView, selector.takeTurn(nextView), 1_000))
         .hasValue(expectedHost);
   }
 
+  private void startRotation() {
+    assertThat(countProposers()).isEqualTo(1);
+    recordReceipts(1_000, 4_000);
+  }
+
   private long countProposers() {
-    return IntStream.range(0, 20)
-        .map(_ -> selector.findFirstHost(view, selector.takeTurn(view), timeMs).orElseThrow())
+    return IntStream.range(0, 500)
+        .map(slot -> findProposer(timeMs + 128L * slot))
         .distinct()
         .count();
   }
 
-  /** The client has one request in each batch. */
-  private void recordBatches(int batchSize, int requestsPerSecond, long durationMs) {
-    for (long endMs = timeMs + durationMs;
-        timeMs < endMs;
-        timeMs += batchSize * 1_000L / requestsPerSecond) {
-      Receipt.Builder receipt = Receipt.newBuilder();
-      receipt.getHeaderBuilder().setHeight(++height);
-      receipt.getPathBuilder().setLeafCount(batchSize);
-      selector.recordReceipt(
-          receipt.build(), view.getMembers(0).getHost(), saturated, timeMs, timeMs);
+  private int findProposer(long nowMs) {
+    OptionalInt owner = selector.findSlotOwner(view, _ -> false, nowMs);
+    return owner.orElseGet(
+        () -> selector.findFirstHost(view, selector.takeTurn(view), nowMs).orElseThrow());
+  }
+
+  private void recordReceipts(int requestsPerSecond, long durationMs) {
+    for (long endMs = timeMs + durationMs; timeMs < endMs; timeMs += 50) {
+      recordReceipt(view.getMembers(0), requestsPerSecond);
     }
+  }
+
+  private void recordReceipt(Member proposer, int requestsPerSecond) {
+    Receipt receipt = Receipt.getDefaultInstance();
+    selector.recordReports(
+        proposer.getHost(),
+        ManagerMessage.newBuilder()
+            .setReceipt(receipt)
+            .setShardRequestsPerSecond(requestsPerSecond)
+            .build(),
+        timeMs);
+    selector.recordReceipt(receipt, proposer.getHost(), saturated, timeMs, timeMs);
   }
 }

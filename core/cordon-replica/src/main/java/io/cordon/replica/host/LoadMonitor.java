@@ -38,6 +38,9 @@ public final class LoadMonitor {
 
   private static final long IDLE_SAMPLE_INTERVAL_MS = 500;
 
+  /** Covers several turns of a rotating proposer. */
+  private static final double BUSY_SHARE_PERIOD_MS = 2_000;
+
   private final Environment environment;
   private final Set<Object> backloggedQueues = new HashSet<>();
   private double baseLatencyMs;
@@ -48,6 +51,7 @@ public final class LoadMonitor {
   private long idleSampledAtMs;
   private long idleTimeMs;
   private double idleProcessorCount;
+  private double busyShare;
 
   private long dueMs;
   private long latestDelayMs;
@@ -76,8 +80,17 @@ public final class LoadMonitor {
       idleProcessorCount = (double) Math.max(0, newIdleTimeMs - idleTimeMs) / elapsedMs;
       idleTimeMs = newIdleTimeMs;
       idleSampledAtMs += elapsedMs;
+      // An execution that waits for the disk leaves the processor idle.
+      double sample = Math.max(1 - idleProcessorCount, computeExecutionShare());
+      busyShare -= StrictMath.expm1(-elapsedMs / BUSY_SHARE_PERIOD_MS) * (sample - busyShare);
     }
     return idleProcessorCount * Math.max(0, 1 - getSaturation());
+  }
+
+  /** Returns the recent load in percent of one processor, for the clients' choice of proposers. */
+  public int getBusyPercent() {
+    getSpareProcessorCount();
+    return (int) (100 * busyShare);
   }
 
   /** Returns the latest sample, or the age of the pending one if that is greater. */

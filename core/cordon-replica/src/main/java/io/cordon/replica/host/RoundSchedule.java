@@ -17,6 +17,10 @@ public final class RoundSchedule {
   private static final int ROUNDS_PER_PROPOSAL_LEAD = 2;
   private static final int BUSY_ROUNDS_PER_BUNDLE = 2;
   private static final int SATURATED_ROUNDS_PER_BUNDLE = 3;
+
+  /** A proposer whose turn has begun sends this many further bundles in successive rounds. */
+  private static final int BURST_BUNDLES = 6;
+
   private static final long MIN_SYNC_LEAD_MS = 3;
   private static final double SYNC_SAMPLE_WEIGHT = 0.125;
 
@@ -24,6 +28,10 @@ public final class RoundSchedule {
   private final TreeMap<Long, List<Runnable>> proposalsByTime = new TreeMap<>();
   private List<Runnable> waitingSyncs = new ArrayList<>();
   private long lastBundleMs = Long.MIN_VALUE / 2;
+
+  /** When the bundles so far would have ended at the host's long-term rate. */
+  private long pacedUntilMs = Long.MIN_VALUE / 2;
+
   private long lastSyncMs = Long.MIN_VALUE / 2;
   private double syncLatencyMs;
 
@@ -38,7 +46,7 @@ public final class RoundSchedule {
       return 0;
     }
     long roundMs = getRoundMs();
-    long remainingMs = lastBundleMs + roundCount * roundMs - context.getNowMs();
+    long remainingMs = pacedUntilMs - BURST_BUNDLES * roundCount * roundMs - context.getNowMs();
     if (remainingMs <= 0) {
       return 0;
     }
@@ -66,7 +74,14 @@ public final class RoundSchedule {
   }
 
   public void recordProposal() {
-    lastBundleMs = context.getNowMs();
+    long nowMs = context.getNowMs();
+    if (nowMs - lastBundleMs > getRoundMs() / 4) {
+      long intervalMs = countRoundsPerBundle() * getRoundMs();
+      // Full batches leave at any rate, and cause no debt.
+      pacedUntilMs =
+          Math.clamp(pacedUntilMs, nowMs, nowMs + BURST_BUNDLES * intervalMs) + intervalMs;
+      lastBundleMs = nowMs;
+    }
   }
 
   /** Returns the delay until the next proposal time that is half a round after the previous one. */

@@ -40,11 +40,15 @@ public final class AdmissionQueue {
   /** A copy stops voting at a lag of 1 s, so admission stops well before. */
   private static final long MAX_LOCAL_DELAY_MS = 400;
 
+  /** A fast proposer sees the backlog of the slower holders in their headers. */
+  private static final long MAX_HOLDER_DELAY_MS = 300;
+
   private static final long BACKLOG_DELAY_MS = 60;
   private static final long BACKLOG_HOLD_MS = 1_000;
 
   private final ReplicaContext context;
   private final LongSupplier localDelayMs;
+  private final LongSupplier holderDelayMs;
   private final CreditWindow window;
   private final DominantSenders senders = new DominantSenders();
   private final RecentSources recentObjects = new RecentSources();
@@ -57,10 +61,14 @@ public final class AdmissionQueue {
   private long lastLongBacklogMs = Long.MIN_VALUE / 2;
   private long lastBusyMs = Long.MIN_VALUE / 2;
 
-  /** {@code localDelayMs} is how long admitted work waits for this copy's batches or execution. */
-  AdmissionQueue(ReplicaContext context, LongSupplier localDelayMs) {
+  /**
+   * {@code localDelayMs} is how long admitted work waits for this copy's batches or execution, and
+   * {@code holderDelayMs} how long ordered work waits for the headers of f + 2 domains.
+   */
+  AdmissionQueue(ReplicaContext context, LongSupplier localDelayMs, LongSupplier holderDelayMs) {
     this.context = context;
     this.localDelayMs = localDelayMs;
+    this.holderDelayMs = holderDelayMs;
     window = new CreditWindow(context);
     queues =
         Arrays.stream(RequestPriority.values())
@@ -118,16 +126,25 @@ public final class AdmissionQueue {
     if (localDelayMs.getAsLong() >= BACKLOG_DELAY_MS) {
       lastBacklogMs = nowMs;
     }
-    if (localDelayMs.getAsLong() >= MAX_LOCAL_DELAY_MS) {
+    if (localDelayMs.getAsLong() >= MAX_LOCAL_DELAY_MS
+        || (isBusy() && holderDelayMs.getAsLong() >= MAX_HOLDER_DELAY_MS)) {
       lastLongBacklogMs = nowMs;
     }
     queues.forEach(queue -> queue.handleTick(this::isBusy));
     admitCalls();
   }
 
-  /** Follows each batch. {@code foreignRequestCount} is 0 for this proposer's own. */
-  void recordExecuted(int foreignRequestCount) {
-    window.recordExecuted(foreignRequestCount);
+  /** Follows each batch. */
+  void recordExecuted(int requestCount, boolean isOwnBatch) {
+    window.recordExecuted(requestCount, isOwnBatch);
+  }
+
+  int getShardRequestsPerSecond() {
+    return window.getShardRequestsPerSecond();
+  }
+
+  void recordOrderLatency(long latencyMs) {
+    window.recordOrderLatency(latencyMs);
   }
 
   /** Refuses every waiting call, because this copy cannot propose. */

@@ -36,6 +36,7 @@ final class CreditWindow {
   private static final int BASE_FACTOR = 4;
   private static final long OVERLOAD_BACKLOG_MS = 300;
   private static final int OVERLOAD_ROUNDS = 7;
+  private static final double ORDER_SAMPLE_WEIGHT = 0.25;
   private static final double USUAL_LATENCY_FACTOR = 1.25;
   private static final double USUAL_LATENCY_PERIOD_MS = 4_000;
 
@@ -62,6 +63,9 @@ final class CreditWindow {
   /** The same for the executed requests of the other proposers. */
   private double executedCount;
 
+  /** The same for all proposers. */
+  private double shardRequestCount;
+
   /** The recent maximum of {@link #completedCredits} plus a share of {@link #executedCount}. */
   private double provenCredits;
 
@@ -81,6 +85,7 @@ final class CreditWindow {
   /** The average latency while no call waits for credits, even on a saturated host. */
   private double usualLatencyMs;
 
+  private double orderLatencyMs;
   private long totalCompletedCredits;
 
   CreditWindow(ReplicaContext context) {
@@ -96,6 +101,16 @@ final class CreditWindow {
   /** Returns the credits that complete in {@code durationMs}, at the recent rate. */
   double countCompletedCredits(long durationMs) {
     return completedCredits * durationMs / RATE_PERIOD_MS;
+  }
+
+  /** The same at the proven rate, which covers a turn of a rotating proposer and a failover. */
+  double countProvenCredits(long durationMs) {
+    return Math.max(completedCredits, provenCredits) * durationMs / RATE_PERIOD_MS;
+  }
+
+  /** Returns the recent rate of all proposers together. */
+  int getShardRequestsPerSecond() {
+    return (int) (shardRequestCount * 1e3 / RATE_PERIOD_MS);
   }
 
   int getQueueCapacity() {
@@ -159,11 +174,17 @@ final class CreditWindow {
     }
   }
 
-  void recordExecuted(int foreignRequestCount) {
+  /** Takes the time from one of this proposer's batches to its order entry. */
+  void recordOrderLatency(long latencyMs) {
+    orderLatencyMs += ORDER_SAMPLE_WEIGHT * (Math.min(latencyMs, BLOCKED_MS) - orderLatencyMs);
+  }
+
+  void recordExecuted(int requestCount, boolean isOwnBatch) {
     long elapsedMs = context.getNowMs() - executedAtMs;
     executedAtMs += elapsedMs;
-    executedCount =
-        executedCount * StrictMath.exp(-elapsedMs / RATE_PERIOD_MS) + foreignRequestCount;
+    double decay = StrictMath.exp(-elapsedMs / RATE_PERIOD_MS);
+    executedCount = executedCount * decay + (isOwnBatch ? 0 : requestCount);
+    shardRequestCount = shardRequestCount * decay + requestCount;
     provenCredits =
         Math.max(
             provenCredits * StrictMath.exp(-elapsedMs / PROVEN_PERIOD_MS),
@@ -224,6 +245,10 @@ final class CreditWindow {
       latencyMs = Math.max(latencyMs, (long) (USUAL_LATENCY_FACTOR * usualLatencyMs));
       latencyMs = Math.max(latencyMs, 2 * Math.min(MAX_LATENCY_MS, context.load.getMinLatencyMs()));
       latencyMs = Math.min(latencyMs, getLatencyMs(Target.BUSY));
+      if (!standby) {
+        // The wait for the order is no backlog, however slow the log or hostile members make it.
+        latencyMs = Math.max(latencyMs, (long) orderLatencyMs + OVERLOAD_BACKLOG_MS);
+      }
     } else {
       roundMs = standby ? Math.min(roundMs, MAX_STANDBY_ROUND_MS) : roundMs;
       latencyMs = BASE_FACTOR * Math.max(baseMs, MIN_BASE_ROUNDS * roundMs);

@@ -37,6 +37,7 @@ final class PendingBatch {
 
   final long viewNumber;
   final long proposedAtMs;
+  long orderedAtMs;
   @Nullable Outcome outcome;
   @Nullable SignatureCollector collector;
 

@@ -109,7 +109,7 @@ public final class Proposer {
     this.voter = voter;
     this.proposalListener = proposalListener;
     budget = new ProposalBudget(context, role);
-    admission = new AdmissionQueue(context, this::getLocalDelayMs);
+    admission = new AdmissionQueue(context, this::getLocalDelayMs, this::getHolderDelayMs);
   }
 
   /** Takes an authentic call that {@link #admission} has admitted. */
@@ -122,6 +122,8 @@ public final class Proposer {
     if (unorderedBatches.remove(entry.getBatchDigest()) instanceof PendingBatch pending) {
       long commitIndex = context.clusterState.getCommitIndex();
       context.metrics.orderWaitMs.accept(context.getNowMs() - pending.proposedAtMs);
+      pending.orderedAtMs = context.getNowMs();
+      admission.recordOrderLatency(context.getNowMs() - pending.proposedAtMs);
       if (pending.countWaitedRounds(context) < CONGESTED_ORDER_ROUNDS) {
         timelyOrderCommitIndex = commitIndex;
       }
@@ -136,7 +138,7 @@ public final class Proposer {
     lastOrderTimeMs = entry.getLogTimeMs();
     context.load.recordBatch(executed.results().size());
     admission.recordExecuted(
-        pendingBatches.containsKey(entry.getBatchDigest()) ? 0 : executed.results().size());
+        executed.results().size(), pendingBatches.containsKey(entry.getBatchDigest()));
     budget.recordExecuted(entry, executed, pendingBatches.get(entry.getBatchDigest()));
 
     if (pendingBatches.get(entry.getBatchDigest()) instanceof PendingBatch pending) {
@@ -260,6 +262,16 @@ public final class Proposer {
         batches.getMissingHeights().isEmpty() ? execution.getLagMs() : 0);
   }
 
+  /** Returns the longest time for which an executed batch has lacked headers since its order. */
+  private long getHolderDelayMs() {
+    for (PendingBatch pending : pendingBatches.values()) {
+      if (pending.collector != null && !pending.collector.hasEnoughDomains()) {
+        return context.getNowMs() - pending.orderedAtMs;
+      }
+    }
+    return 0;
+  }
+
   /** Returns why this copy cannot propose now, or null. */
   public @Nullable Rejection findRejection() {
     if (!role.isHolder()) {
@@ -302,15 +314,18 @@ public final class Proposer {
   }
 
   private long getProposalDelayMs() {
-    if (unorderedBatches.isEmpty() || calls.hasFullBatch()) {
+    // While other proposers keep the shard busy, an earlier batch would reach no earlier block.
+    boolean shared = batches.countActiveProposers() > (unorderedBatches.isEmpty() ? 0 : 1);
+    if (calls.hasFullBatch() || (unorderedBatches.isEmpty() && !shared)) {
       return 0;
     }
+    long delayMs = context.schedule.getProposalDelayMs(lastProposalMs);
     long intervalMs =
         Math.max(
             INTERVAL_PER_UNORDERED_BATCH_MS,
             context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
     long limitMs = lastProposalMs + intervalMs * unorderedBatches.size() - context.getNowMs();
-    return Math.min(limitMs, context.schedule.getProposalDelayMs(lastProposalMs));
+    return shared ? delayMs : Math.min(limitMs, delayMs);
   }
 
   private void proposeDueBatches() {
@@ -423,7 +438,8 @@ public final class Proposer {
     if (!pendingBatches.remove(pending.getDigest(), pending)) {
       return;
     }
-    ReceiptSender sender = new ReceiptSender();
+    ReceiptSender sender =
+        new ReceiptSender(context.load.getBusyPercent(), admission.getShardRequestsPerSecond());
     for (int index = 0; index < pending.calls.size(); index++) {
       ClientCall call = pending.calls.get(index);
       calls.finishCall(call);

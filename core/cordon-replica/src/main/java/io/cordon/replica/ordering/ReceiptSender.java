@@ -16,9 +16,9 @@ final class ReceiptSender {
     final ManagerMessage.Builder message;
     int resultBytes;
 
-    Frame(ClientConnection connection, ManagerMessage first) {
+    Frame(ClientConnection connection, ManagerMessage.Builder first) {
       this.connection = connection;
-      message = first.toBuilder();
+      message = first;
     }
 
     void sendMessage() {
@@ -27,11 +27,24 @@ final class ReceiptSender {
   }
 
   private final Map<Long, Frame> framesByConnection = new LinkedHashMap<>();
+  private final int busyPercent;
+  private final int shardRequestsPerSecond;
+
+  /** Clients choose their proposers by these two values. */
+  ReceiptSender(int busyPercent, int shardRequestsPerSecond) {
+    this.busyPercent = busyPercent;
+    this.shardRequestsPerSecond = shardRequestsPerSecond;
+  }
 
   void addReply(ClientConnection connection, ManagerMessage reply) {
     Frame frame = framesByConnection.get(connection.getId());
     if (frame == null) {
-      frame = new Frame(connection, reply);
+      frame =
+          new Frame(
+              connection,
+              reply.toBuilder()
+                  .setBusyPercent(busyPercent)
+                  .setShardRequestsPerSecond(shardRequestsPerSecond));
       framesByConnection.put(connection.getId(), frame);
     } else {
       ReceiptReplies.mergeReply(frame.message, reply);

@@ -42,6 +42,7 @@ public final class SignatureCollector {
   private final ArrayDeque<SignedHeader> unverifiedEndorsements = new ArrayDeque<>();
   private final List<HeaderSignature> endorsements = new ArrayList<>();
   private final BitSet signerDomains = new BitSet();
+  private final BitSet answeredDomains = new BitSet();
   private int verifyingCount;
   private int verifyingEndorsementCount;
   private boolean complete;
@@ -62,6 +63,7 @@ public final class SignatureCollector {
   public void addUnverified(SignedHeader header, int source) {
     int host = header.getSignature().getHost();
     boolean isMember = isMemberSignature(header.getSignature());
+    answeredDomains.set(context.clusterState.getRoster().getDomainOf(host));
     // Witnesses relay only the headers of members.
     if ((isMember || source == host) && attempts.add(new Attempt(host, source))) {
       (isMember ? unverifiedHeaders : unverifiedEndorsements).addLast(header);
@@ -79,6 +81,7 @@ public final class SignatureCollector {
       endorsements.add(signature);
     }
     signerDomains.set(domain);
+    answeredDomains.set(domain);
     completeIfSufficient();
   }
 
@@ -96,6 +99,12 @@ public final class SignatureCollector {
   /** Returns whether a signature has arrived that this host has yet to verify. */
   public boolean isVerifying() {
     return verifyingCount + verifyingEndorsementCount > 0;
+  }
+
+  /** Returns whether any f + 2 domains have answered, which f cannot delay among 2f + 2 copies. */
+  boolean hasEnoughDomains() {
+    return answeredDomains.cardinality()
+        >= Endorsements.getReceiptDomainCount(context.clusterState.getRoster());
   }
 
   /** Returns the hosts of the verified signatures and endorsements. */

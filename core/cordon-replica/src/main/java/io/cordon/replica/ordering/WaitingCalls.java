@@ -165,7 +165,7 @@ final class WaitingCalls {
     provenReceiptsPerTick =
         Math.max(
             PROVEN_RATE_DECAY * provenReceiptsPerTick,
-            window.countCompletedCredits(ReplicaContext.TICK_MS));
+            window.countProvenCredits(ReplicaContext.TICK_MS));
   }
 
   private boolean isSurging() {

@@ -1,0 +1,79 @@
+# Rotating proposers, and admission under attack
+
+## Problem
+
+These figures are from 400 one-core machines at d5710d06, with 20 shards of 28 copies and 10 million prescriptions.
+
+| median host, percent busy | 20,000 requests/s | 49,000 |
+|---|---|---|
+| A member that proposes | 54, for 217 requests and 10 batches a second | 78, for 328 and 10 |
+| Another holder | 32 | 49 |
+
+So proposing was a fifth of all work, and all of it fell on the members, five of which every receipt needs. A shard had five to seven
+proposers. Each sent a batch every third round, so a request waited 46 ms for its batch.
+
+Under `mixed`, 1.16% of the requests failed, most of them with `OVERLOADED` as their last answer.
+
+## The model
+
+All further figures are single simulated runs, with the [processor model](simulator-cpu-model.md) and some additions: a service call
+costs 160 to 400 µs times a host's factor of 1 to 2.5, a proposer pays up to 300 µs more for a request, and dedicated validators are slowed
+until rounds take 33 ms. Six or twelve client cores send open-loop load. Before any change, it gave a median of 180 to 200 ms, of which the
+order took 110 and the wait for a batch about 50.
+
+## Options for the wait
+
+| option | verdict |
+|---|---|
+| A batch from each proposer in every round | Measured [earlier](shards.md#wrong-guesses-about-mixed): the votes lengthen the rounds, and nothing is gained |
+| One fixed proposer, the fastest holder | Not built. It would need most of a core at 1,000 requests/s, and a hostile host could win every shard by claiming to be idle. |
+| Members forward requests to the round's proposer | Not built: a further hop and message for each request |
+| **Clients give each slot of time to one proposer** | The proposers keep their average of a batch in three rounds, and spend it in bursts. Clients that disagree therefore cost a bounded number of batches. |
+
+The slots' clock is the log time of receipts, because load machines' clocks have been [145 ms apart](bugs/load-clocks-drift.md).
+
+| change | median, ms | batches a second | conditions |
+|---|---|---|---|
+| None | 176 | 71 | 13 domains, two shards, 2,000 requests/s |
+| Rotation among the members, in slots of 128 ms | 139 | 77 | The same |
+| Slots of 64; 128; 256 ms | 153; 152; 152 | 90; 74; 68 | 16 domains, two shards, 2,500 requests/s |
+
+Longer slots cost fewer batches, but a slot of 128 requests would keep a median real host 77% busy. A slot has at most 100.
+
+## Options for the load
+
+One shard in 22 domains, whose load rises by 150 requests/s each second. The table has the median and the p99 in ms.
+
+| proposers | 1,000/s | 2,300/s | 2,900/s | 3,300/s | failed |
+|---|---|---|---|---|---|
+| Fixed members | 200; 263 | 235; 556 | 390; 4,329 | 615; 3,227 | 123 |
+| Members rotate, weighted by the cube of their idle time | 171; 266 | 229; 414 | 523; 1,465 | 737; 1,742 | 0 |
+| **Learners too, unless their host has a member of another shard** | 160; 237 | 183; 243 | 279; 525 | 427; 674 | 0 |
+
+The second and third rows include the changes of admission below.
+
+- **A wrong guess.** With twelve clients a shard had 60 batches a second where 43 were expected, and I blamed disagreement about the slots' length. Fixed slots changed
+  nothing. Two clients had never started to rotate: they estimated the shard's rate from their own batches, which were small because they were alone in them.
+  Proposers now report the rate, and there are 44.
+- Cumulative weights moved every boundary when one report changed, so the choice is by rendezvous hashing.
+- With endorsers, each of the rotating proposers waited for the missing holders and built proofs by itself: 19.8 KB a request in `BridgeCostTest`, above its bound of 16. Such a shard does not rotate.
+- Rotation and a short queue do not combine: the queue has refused its calls before credits return. A shedding shard's requests are spread over 14 hosts.
+
+## Admission
+
+16 domains, of which five run `mixed`, beside other work that takes 25% of each correct host. Two seeds failed 566 and 1,160 of 36,000 requests. Counting the refusals
+and waits by cause showed three mistakes. They were corrected together, with rotation among the members, and the same seeds then failed 1 and 0.
+
+| mistake | correction |
+|---|---|
+| The requests that left hostile proposers looked like a surge at the correct ones | A surge is measured against the proven rate, which includes half of the other proposers' |
+| The small window's target was below the wait for the order, so it shrank for as long as the log was slow | The target is at least that wait plus 300 ms |
+| A flooded host refused every hedge, so requests stayed with hostile proposers | A hedge to the current slot's host is an ordinary request |
+
+The first form of the last rule was on the host: any copy that had just returned a receipt accepted hedges. Five cases of `OverloadTest` failed, because one probe made a
+saturated member a further proposer.
+
+In a step to twice the capacity, fast proposers admitted requests until slower holders were 3 s behind, and 4,257 requests timed out in queues. A busy proposer now uses the small window
+when f + 2 domains sign 300 ms late, which f hostile ones cannot cause among 2f + 2 copies. Then 25 did.
+
+`OverloadLimitsTest.aStepInTheDelayOfAClientsLinkFailsNoRequest` now passes, but one of three other seeds fails it, so that issue stays open.
