@@ -18,9 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives probes access to one copy. */
 record ProbeAdapter(ReplicaContext context, Replica copy, Voter voter) implements ProbedCopy {
+  static @Nullable ProbedCopy findHolder(ReplicaSet replicas, int shard) {
+    return replicas.findHolder(shard) instanceof Replica holder ? holder.responder.getCopy() : null;
+  }
+
   @Override
   public int getShard() {
     return copy.role.getShard();
+  }
+
+  @Override
+  public long getLagMs() {
+    return copy.execution.getLagMs();
   }
 
   @Override

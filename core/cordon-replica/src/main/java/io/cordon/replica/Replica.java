@@ -79,7 +79,6 @@ final class Replica implements ExecutionPipeline.Listener {
   final EndorsementRequester endorsements;
   final ClientResultSizes clientResults = new ClientResultSizes();
   private final CheckpointReporter reporter;
-
   private final ReplicaContext context;
   private final Voter voter;
   private final StorageRequester storageRequester;
@@ -120,7 +119,7 @@ final class Replica implements ExecutionPipeline.Listener {
         new Proposer(context, role, batches, execution, voter, storageRequester::addProposal);
     ProbeAdapter adapter = new ProbeAdapter(context, this, voter);
     endorsements =
-        new EndorsementRequester(context, role, order, batches, execution, checkpoints, proposer);
+        new EndorsementRequester(context, role, store, execution, checkpoints, proposer, adapter);
     fetcher =
         new HistoryFetcher(
             context, role, order, batches, height -> missingBatchClaims.submitClaim(this, height));
@@ -138,7 +137,7 @@ final class Replica implements ExecutionPipeline.Listener {
     prover = new ExecutionProver(context, execution, checkpoints, store.versions);
     headerDisputes = new HeaderDisputes(context, role, order, prover);
     checkpointDispute = new CheckpointDispute(context, role, checkpoints, reporter, prover);
-    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes);
+    headers = new HeaderInbox(context, order, execution, proposer, headerDisputes, endorsements);
     compactor = new Compactor(context, role, store, checkpoints, execution::getStateBytes);
   }
 
@@ -379,6 +378,7 @@ final class Replica implements ExecutionPipeline.Listener {
         .setExecutedHeight(execution.getExecutedHeight())
         .setOrderedHeight(order.getOrderedHeight())
         .setStateBytes(execution.getStateBytes())
+        .addAllObjectRanges(RetirementPolicy.listRangesBeforeSplit(this))
         .setReplayableHeight(
             RetirementPolicy.lacksState(this) ? 0 : RetirementPolicy.getLastStoredHeight(this))
         .build();

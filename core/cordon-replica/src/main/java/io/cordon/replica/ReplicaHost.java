@@ -106,8 +106,7 @@ public final class ReplicaHost {
             context.probes,
             outputs::sendOrderQuery,
             encoding -> context.outbox.getPayload().addComplaintReplicaIds(encoding),
-            shard ->
-                replicas.findHolder(shard) instanceof Replica copy ? copy.execution.getLagMs() : 0);
+            shard -> ProbeAdapter.findHolder(replicas, shard));
   }
 
   /** Recovers the stored copies and starts the timer. It precedes all other calls. */
@@ -390,6 +389,9 @@ public final class ReplicaHost {
       if (header.getSignature().getHost() == host) {
         routeHeader(header, copy -> copy.headers.acceptHeader(host, header));
       }
+    }
+    for (var query : message.getSignerQueriesList()) {
+      replicas.getCopies(query.getShard()).forEach(c -> c.endorsements.acceptQuery(host, query));
     }
   }
 

@@ -2,6 +2,7 @@ package io.cordon.replica;
 
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Checkpoint;
+import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.ReplicaRole;
 import java.util.Comparator;
 import java.util.List;
@@ -121,6 +122,18 @@ final class RetirementPolicy {
     long height =
         copy.role.hasGroup() ? Views.getLastUndisputed(copy.role.getGroup()).getHeight() : 0;
     return getLastStoredHeight(copy) >= height;
+  }
+
+  /** Returns the ranges of the copy's objects if it has not executed a split, or else none. */
+  static List<Integer> listRangesBeforeSplit(Replica copy) {
+    long height = Math.max(copy.execution.getExecutedHeight(), copy.order.getFirstHeight());
+    return copy.order.findPosition(height) instanceof OrderLog.Position position
+            && !position
+                .entry
+                .getObjectRangesList()
+                .equals(copy.role.getGroup().getView().getObjectRangesList())
+        ? position.entry.getObjectRangesList()
+        : List.of();
   }
 
   /** Returns the height up to which the copy stores every entry and batch after its base state. */

@@ -10,6 +10,9 @@ import io.cordon.protocol.Complaint;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.Payload;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ReplicaMessage;
+import io.cordon.replica.proto.SignerQuery;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -136,6 +139,30 @@ class LearnerAttackTest {
           assertThat(cluster.listHolderDomains())
               .as("domains with a copy")
               .isEqualTo(initialDomains);
+        });
+  }
+
+  /** The other members check the learners, find that enough sign, and do not complain. */
+  @Test
+  void oneHostileMemberThatAsksForChecksSpreadsItsObjectToNoFurtherDomain() {
+    RankedCluster cluster = new RankedCluster(RankedCluster.createBuilder(13, 5), IntStream.of(0));
+    cluster.runSteps(
+        () -> {
+          List<Integer> initialDomains = cluster.listHolderDomains();
+          long complaint = Complaint.createAboutLearners(0).encodeComplaint();
+          ReplicaMessage query =
+              ReplicaMessage.newBuilder()
+                  .addSignerQueries(SignerQuery.getDefaultInstance())
+                  .build();
+          for (int step = 0; step < 60; step++) {
+            cluster.submitPayload(0, Payload.newBuilder().addComplaintReplicaIds(complaint));
+            for (int host = 1; host < 5; host++) {
+              cluster.sendMessage(0, host, Channel.REPLICA, query.toByteString());
+            }
+            cluster.simulation.runForMs(500);
+          }
+
+          assertThat(cluster.listHolderDomains()).isEqualTo(initialDomains);
         });
   }
 

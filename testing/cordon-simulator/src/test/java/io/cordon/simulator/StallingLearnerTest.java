@@ -3,11 +3,16 @@ package io.cordon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.ExpectedFailure;
+import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.ReplicaMessage;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,9 +82,6 @@ class StallingLearnerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      reason = "With fewer than 2f + 2 copies, learners that do not sign cause proofs without end",
-      messagePattern = "proof bytes after 30 s")
   void learnersThatReportButNeitherVoteNorEndorseCauseProofsForAtMostThirtySeconds() {
     cluster.runSteps(
         () -> {
@@ -105,6 +107,35 @@ class StallingLearnerTest {
     return new RankedCluster(
         RankedCluster.createBuilder(13, 5).setParameters(parameters.build()),
         IntStream.range(5, 9));
+  }
+
+  /** A hostile learner sends headers only to a member that has just sent it a query. */
+  @Test
+  @ExpectedFailure(
+      reason = "Learners can tell a member's check from a request, and sign only for the check",
+      messagePattern = "proof bytes after 30 s")
+  void learnersThatSignOnlyForChecksCauseProofsForAtMostThirtySeconds() {
+    Map<List<Integer>, Long> queriedHeights = new HashMap<>();
+    cluster.runSteps(
+        () -> {
+          cluster.payloadEditor = Payload.Builder::clearVotes;
+          cluster.addFilter(
+              (sender, receiver, channel, bytes) -> {
+                if (channel != Channel.REPLICA) {
+                  return !cluster.isHostile(sender) || channel != Channel.ENDORSEMENT;
+                }
+                ReplicaMessage message = Messages.parseTrusted(ReplicaMessage.parser(), bytes);
+                message
+                    .getSignerQueriesList()
+                    .forEach(
+                        query -> queriedHeights.put(List.of(receiver, sender), query.getHeight()));
+                long height = queriedHeights.getOrDefault(List.of(sender, receiver), 0L);
+                return !cluster.isHostile(sender)
+                    || message.getHeadersList().stream()
+                        .anyMatch(header -> header.getHeader().getHeight() == height);
+              });
+          assertProofsEnd();
+        });
   }
 
   private void assertProofsEnd() {

@@ -1,5 +1,6 @@
 package io.cordon.backup;
 
+import io.cordon.protocol.ObjectSet;
 import io.cordon.protocol.Roster;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.HostStatus;
@@ -41,7 +42,7 @@ public final class NewerCopies {
           for (ReplicaStatus copy : status.getReplicasList()) {
             long loadedHeight = copy.getStateBytes() > 0 ? copy.getExecutedHeight() : 0;
             long height = Math.max(loadedHeight, copy.getReplayableHeight());
-            if (copy.getShard() == view.getShard() && height > backupHeight) {
+            if (hasObjects(copy, view) && height > backupHeight) {
               String name = roster.getHost(host).getName();
               heightsByHost.merge(name, height, Math::max);
               if (height > loadedHeight) {
@@ -64,5 +65,13 @@ public final class NewerCopies {
                       : "; %s must first finish a replay, which needs the service jar and enough heap"
                           .formatted(replayingHosts)));
     }
+  }
+
+  /** A copy of a parent from before its split also has the child's objects, at the same heights. */
+  private static boolean hasObjects(ReplicaStatus copy, View view) {
+    return copy.getShard() == view.getShard()
+        || !ObjectSet.decodeRanges(copy.getObjectRangesList())
+            .intersect(Views.getObjects(view))
+            .isEmpty();
   }
 }

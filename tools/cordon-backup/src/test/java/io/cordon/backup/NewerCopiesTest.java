@@ -28,6 +28,20 @@ class NewerCopiesTest {
   }
 
   @Test
+  void aCopyOfTheParentFromBeforeTheSplitPreventsARestoreOfTheChild() throws IOException {
+    View child = View.newBuilder().setShard(1).addObjectRanges(2).addObjectRanges(4).build();
+    HostStatus.Builder status = HostStatus.newBuilder();
+    status.addReplicasBuilder().setExecutedHeight(99).setStateBytes(100);
+    NewerCopies.checkNoNewerCopy(roster, Map.of(2, status.build()), child, 22);
+
+    status.addReplicasBuilder().setReplayableHeight(23).addObjectRanges(0).addObjectRanges(4);
+
+    assertThatThrownBy(
+            () -> NewerCopies.checkNoNewerCopy(roster, Map.of(2, status.build()), child, 22))
+        .hasMessageContaining("{d02-h00=23}");
+  }
+
+  @Test
   void anUnfinishedReplayAboveTheBackupPreventsARestore() throws IOException {
     HostStatus.Builder unloaded = HostStatus.newBuilder();
     unloaded.addReplicasBuilder().setReplayableHeight(23);

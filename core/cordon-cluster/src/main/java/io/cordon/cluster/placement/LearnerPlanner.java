@@ -293,8 +293,7 @@ final class LearnerPlanner {
 
   /** Returns whether members have complained for fillMs that too few learners sign. */
   private boolean needsProofs(GroupState group) {
-    return !state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)
-        && state.getActiveMs() < group.placement.getProofEndMs()
+    return state.getActiveMs() < group.placement.getProofEndMs()
         && state.getActiveMs() >= group.placement.getProofStartMs() + state.timeouts.fillMs;
   }
 

@@ -106,7 +106,8 @@ public final class Complaints {
 
   /**
    * Returns whether more than n - q members, and at least two, now complain about proofs. The
-   * correct members of a group that is not captured are that many.
+   * correct members of a group that is not captured are that many. From protocol version 6 they
+   * must also be a majority.
    */
   private boolean recordProofComplaint(GroupState group, MemberState member) {
     if (!state.isEnabled(ProtocolFeature.CORROBORATED_PROOFS)) {
@@ -116,6 +117,9 @@ public final class Complaints {
     member.proofComplaintEndMs = nowMs + state.timeouts.suspicionMs;
     int targetCount = group.placement.getTargetCount();
     int requiredCount = Math.max(Math.min(2, targetCount), targetCount - group.getQuorum() + 1);
+    if (state.isEnabled(ProtocolFeature.REPAIR_BY_NEED)) {
+      requiredCount = Math.max(requiredCount, targetCount / 2 + 1);
+    }
     return group.members.stream().filter(other -> nowMs < other.proofComplaintEndMs).count()
         >= requiredCount;
   }

@@ -2,6 +2,8 @@ package io.cordon.replica.dispute;
 
 import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.replica.endorsement.EndorsementRequester;
+import io.cordon.replica.endorsement.LearnerComplainant;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.host.AnswerClock;
 import io.cordon.replica.host.ReplicaContext;
@@ -31,6 +33,7 @@ public final class HeaderInbox {
   private final ExecutionPipeline execution;
   private final Proposer proposer;
   private final HeaderDisputes disputes;
+  private final LearnerComplainant complainant;
   private final TreeMap<Long, List<WaitingHeader>> waitingHeaders = new TreeMap<>();
   private final Map<Integer, Integer> waitingCounts = new HashMap<>();
 
@@ -39,12 +42,14 @@ public final class HeaderInbox {
       OrderLog order,
       ExecutionPipeline execution,
       Proposer proposer,
-      HeaderDisputes disputes) {
+      HeaderDisputes disputes,
+      EndorsementRequester endorsements) {
     this.context = context;
     this.order = order;
     this.execution = execution;
     this.proposer = proposer;
     this.disputes = disputes;
+    complainant = endorsements.complainant;
   }
 
   public void acceptHeader(int source, SignedHeader header) {
@@ -113,6 +118,7 @@ public final class HeaderInbox {
         && source == header.getSignature().getHost()) {
       context.slowSigners.recordTimely(source);
     }
+    complainant.acceptHeader(source, header);
     if (proposer.findCollector(order.getPosition(height).entry)
         instanceof SignatureCollector collector) {
       collector.addUnverified(header, source);

@@ -17,13 +17,16 @@ import io.cordon.replica.host.FeedMonitor;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.ordering.Proposer;
 import io.cordon.replica.ordering.SignatureCollector;
+import io.cordon.replica.probe.ProbedCopy;
 import io.cordon.replica.proto.BatchRequest;
 import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.MissingProofs;
+import io.cordon.replica.proto.SignerQuery;
 import io.cordon.replica.store.BatchStore;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.OrderLog;
 import io.cordon.replica.store.ReplicaRole;
+import io.cordon.replica.store.ReplicaStore;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,6 +84,8 @@ public final class EndorsementRequester {
     }
   }
 
+  public final LearnerComplainant complainant;
+
   private final ReplicaContext context;
   private final ReplicaRole role;
   private final OrderLog order;
@@ -101,19 +106,25 @@ public final class EndorsementRequester {
   public EndorsementRequester(
       ReplicaContext context,
       ReplicaRole role,
-      OrderLog order,
-      BatchStore batches,
+      ReplicaStore store,
       ExecutionPipeline execution,
       CheckpointTracker checkpoints,
-      Proposer proposer) {
+      Proposer proposer,
+      ProbedCopy copy) {
     this.context = context;
     this.role = role;
-    this.order = order;
-    this.batches = batches;
+    order = store.order;
+    batches = store.batches;
     this.proposer = proposer;
     proofs = new ProofSource(context, execution, checkpoints);
     selector = new EndorserSelector(context, role);
     sender = new ProofSender(context, role.getShard(), proofs, selector);
+    complainant = new LearnerComplainant(context, role, order, execution, copy);
+  }
+
+  /** Takes an untrusted query of {@code host}. */
+  public void acceptQuery(int host, SignerQuery query) {
+    complainant.acceptQuery(host, query);
   }
 
   /** Call it after {@link Proposer#recordExecuted}. */
@@ -142,6 +153,7 @@ public final class EndorsementRequester {
       }
     }
     requestCheckpointEndorsements();
+    complainant.handleTick();
     proofs.dropOldItems(getFirstAwaitedHeight(), role.getLatestCheckpoint().getHeight());
   }
 
@@ -266,6 +278,7 @@ public final class EndorsementRequester {
       }
     }
     if (collector.hasUsedEndorser()) {
+      complainant.recordEndorsedReceipt();
       demand.overdueHosts.forEach(host -> context.slowSigners.recordSlow(host, context.getNowMs()));
     } else if (collector.countMissingEndorsements() <= 0) {
       holderReceiptMs = context.answerClock.getTimeMs();

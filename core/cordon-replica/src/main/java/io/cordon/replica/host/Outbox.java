@@ -16,6 +16,7 @@ import io.cordon.replica.proto.EndorsementMessage;
 import io.cordon.replica.proto.ProbeMessage;
 import io.cordon.replica.proto.ReplicaMessage;
 import io.cordon.replica.proto.SessionGrant;
+import io.cordon.replica.proto.SignerQuery;
 import io.cordon.replica.proto.TransferMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +105,11 @@ public final class Outbox {
   public void sendHeader(int host, SignedHeader header) {
     MessageLite item = ReplicaMessage.newBuilder().addHeaders(header).build();
     appendItem(new Destination(host, Channel.REPLICA), item.toByteString());
+  }
+
+  public void sendSignerQuery(List<Integer> hosts, SignerQuery.Builder query) {
+    ByteString item = ReplicaMessage.newBuilder().addSignerQueries(query).build().toByteString();
+    hosts.forEach(host -> appendItem(new Destination(host, Channel.REPLICA), item));
   }
 
   void sendGrants(List<Integer> hosts, List<SessionGrant> grants) {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -162,9 +163,15 @@ final class Handover {
         : 0;
   }
 
-  /** Sends the demands that are due, as far as {@code budget} accepts their sizes in KiB. */
+  /**
+   * Sends the demands that are due, as far as {@code budget} accepts their sizes in KiB. Voters are
+   * not asked for a height that {@code localRelay} supplies.
+   */
   void demandBatches(
-      List<MemberStatus> members, IntPredicate budget, BiConsumer<Member, Demand> sender) {
+      List<MemberStatus> members,
+      IntPredicate budget,
+      LongPredicate localRelay,
+      BiConsumer<Member, Demand> sender) {
     int totalKib = missingBatches.values().stream().mapToInt(OrderedHeight::getBatchKib).sum();
     if (totalKib > ProbedCopy.MAX_GAP_KIB) {
       discardGap();
@@ -181,6 +188,10 @@ final class Handover {
       return;
     }
     allowanceKib.chargeTokens(first ? totalKib : 0);
+    missingBatches
+        .values()
+        .removeIf(
+            item -> localRelay.test(item.getHeight()) && missingHeights.remove(item.getHeight()));
     List<MemberStatus> voters =
         members.stream().filter(member -> !listVotedHeights(member).isEmpty()).toList();
     List<MemberStatus> newVoters =

@@ -17,6 +17,9 @@ public interface ProbedCopy {
 
   int getShard();
 
+  /** Returns how far its execution is behind the order. */
+  long getLagMs();
+
   long getReplicaId();
 
   /** Returns the lowest ordered height whose batch the copy lacks, or {@link Long#MAX_VALUE}. */

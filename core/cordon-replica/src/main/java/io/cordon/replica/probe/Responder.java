@@ -81,6 +81,10 @@ public final class Responder {
     this.copy = copy;
   }
 
+  public ProbedCopy getCopy() {
+    return copy;
+  }
+
   /** Takes an untrusted demand of the known {@code host}. */
   public void acceptDemand(int host, Demand demand) {
     reportStopReason(host);

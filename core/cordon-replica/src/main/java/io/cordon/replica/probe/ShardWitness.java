@@ -26,8 +26,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A witness's probes and handovers for one shard. */
 final class ShardWitness {
@@ -58,6 +60,9 @@ final class ShardWitness {
   private final DiskSpaceProofValidator diskSpaceProofs;
   private final StopClaims stopClaims;
 
+  /** By height, the batches that this host hands over without a demand on their voters. */
+  private final LongFunction<@Nullable Batch> localBatches;
+
   /** Takes each member that has supplied a demanded item. */
   private final Consumer<Member> deliveryListener;
 
@@ -76,7 +81,9 @@ final class ShardWitness {
       ProbeClock clock,
       WitnessBudget budget,
       AnswerValidator validator,
+      LongFunction<@Nullable Batch> localBatches,
       Consumer<Member> deliveryListener) {
+    this.localBatches = localBatches;
     this.shard = shard;
     this.context = context;
     this.clock = clock;
@@ -320,8 +327,17 @@ final class ShardWitness {
       handover.demandBatches(
           members,
           sizeKib -> budget.tryChargeHandover(recipient.getHost(), sizeKib),
+          height -> tryRelayLocalBatch(recipient, height),
           this::sendDemand);
     }
+  }
+
+  private boolean tryRelayLocalBatch(Member recipient, long height) {
+    if (!(localBatches.apply(height) instanceof Batch batch)) {
+      return false;
+    }
+    context.sendMessage(recipient.getHost(), ProbeMessage.newBuilder().addRelayedBatches(batch));
+    return true;
   }
 
   private void forwardBatch(Member voter, Batch batch) {

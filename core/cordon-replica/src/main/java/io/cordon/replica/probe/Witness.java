@@ -21,9 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks accusations against members first hand, and complains in the log about those that stay
@@ -36,7 +37,7 @@ public final class Witness {
   private final ProbeContext context;
   private final Consumer<OrderQuery> querySender;
   private final LongConsumer complaintSender;
-  private final IntToLongFunction executionLagMs;
+  private final IntFunction<@Nullable ProbedCopy> holderFinder;
   private final ProbeClock clock;
 
   private final LatenessPolicy policy;
@@ -63,14 +64,14 @@ public final class Witness {
 
   /**
    * @param complaintSender submits an encoded {@link Complaint} to the log
-   * @param executionLagMs gives the lag of this host's holder of a shard, or 0 if it has none
+   * @param holderFinder gives this host's member or complete learner of a shard, or null
    */
   public Witness(
       ProbeContext context,
       Consumer<OrderQuery> querySender,
       LongConsumer complaintSender,
-      IntToLongFunction executionLagMs) {
-    this.executionLagMs = executionLagMs;
+      IntFunction<@Nullable ProbedCopy> holderFinder) {
+    this.holderFinder = holderFinder;
     this.context = context;
     this.querySender = querySender;
     this.complaintSender = complaintSender;
@@ -159,6 +160,10 @@ public final class Witness {
         clock,
         budget,
         validator,
+        height ->
+            hasLearner(shard) && holderFinder.apply(shard) instanceof ProbedCopy holder
+                ? holder.findBatch(height)
+                : null,
         member -> policy.recordProgress(shard, member.getDomain()));
   }
 
@@ -206,7 +211,8 @@ public final class Witness {
     Member member = late.status().getMember();
     if (late.delay() == Delay.NONE
         || (late.delay() == Delay.HEADER
-            && executionLagMs.applyAsLong(shard) > clock.getHeaderMarginMs())) {
+            && holderFinder.apply(shard) instanceof ProbedCopy holder
+            && holder.getLagMs() > clock.getHeaderMarginMs())) {
       return;
     }
     if (late.delay() != Delay.REPORT) {
