@@ -100,6 +100,21 @@ class AttributionTest {
   }
 
   @Test
+  void aHolderThatRunsAndReportsNothingIsListedButNoneThatLagsOrIsDown() {
+    driver = LogDriver.startGroupWithLearners(10, 1, 4, 6);
+    List<Member> learners = driver.clusterState.getGroup(0).getCandidatesList();
+    driver.stallingDomains.add(learners.get(0).getDomain());
+    driver.replicaLagMs = replica -> replica.getHost() == learners.get(1).getHost() ? 25_000 : 0;
+    driver.silentDomains.add(learners.get(2).getDomain());
+    for (int second = 0; second < 45; second++) {
+      driver.orderBatch(0);
+      driver.runFor(900);
+    }
+    assertThat(listSuspicions())
+        .containsExactly(describeSuspicion(learners.get(0).getDomain(), "withholding"));
+  }
+
+  @Test
   void anExclusionEndsTheSuspicion() {
     reportAbuse(9, Abuse.ABUSE_FLOODING, 0, 1, 2, 3);
     driver.addCorroborations(List.of(0, 1, 2, 3), 18);

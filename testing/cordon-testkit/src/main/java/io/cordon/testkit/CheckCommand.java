@@ -2,6 +2,7 @@ package io.cordon.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cordon.client.ClientOptions;
 import io.cordon.client.CordonClient;
 import io.cordon.protocol.proto.Genesis;
 import io.cordon.setup.ClusterDirectory;
@@ -115,7 +116,7 @@ final class CheckCommand implements Callable<Integer> {
     List<Fault> faults = faultFile == null ? List.of() : FaultFile.readFaults(faultFile, genesis);
     ClusterDirectory directory = cluster.getDirectory();
     CheckResult findings = new CheckResult();
-    try (CordonClient client = CordonClient.connect(genesis)) {
+    try (CordonClient client = CordonClient.connect(cluster.genesisFile, ClientOptions.DEFAULTS)) {
       ManagementHistory history =
           new ClusterAudit(client, genesis, directory, auditOutput).auditCluster(findings);
       if (history != null) {

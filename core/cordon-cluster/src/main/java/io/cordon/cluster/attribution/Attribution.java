@@ -12,6 +12,7 @@ import io.cordon.protocol.proto.ManagementRecord;
 import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.SuspectedDomain;
 import io.cordon.protocol.proto.SuspicionChange;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -24,6 +25,9 @@ public final class Attribution {
 
   /** A suspicion lasts this many after its last confirmation: 5 min. */
   private static final int DURATION_TIMEOUTS = 75;
+
+  /** Hosts must remain {@link StoppedHolders} for this many: 24 s. */
+  private static final int STOPPED_TIMEOUTS = 6;
 
   /** The complaints after one pause or partition can fall in two periods. */
   private static final int MIN_FALSE_PERIOD_COUNT = 3;
@@ -78,6 +82,8 @@ public final class Attribution {
     if (state.getActiveMs() >= state.progress.getNextAttributionMs()) {
       state.progress.setNextAttributionMs(state.getActiveMs() + state.timeouts.maxLagMs);
       new FalseComplaints(state).findComplainants().stream().forEach(this::recordFalseComplaints);
+      BitSet stoppedHosts = new StoppedHolders(state).findHosts();
+      state.roster.getActiveDomains().forEach(domain -> checkStoppedHosts(domain, stoppedHosts));
       state.roster.getActiveDomains().forEach(this::checkDeadlines);
     }
   }
@@ -139,30 +145,55 @@ public final class Attribution {
       if (state.getActiveMs() >= record.getEndMs()) {
         endSuspicion(record);
       }
-      if (state.getActiveMs() >= Math.max(record.getEndMs(), record.getWindowEndMs())
+      if (state.getActiveMs()
+              >= Math.max(
+                  record.getEndMs(), Math.max(record.getWindowEndMs(), record.getStoppedExpiryMs()))
           && record.getWithholdingHostsCount() == 0) {
         owner.removeAbuses(index);
       }
     }
   }
 
-  /**
-   * Complaints can convict a host that has crashed, before its domain reports it, and one machine
-   * that is far too slow. So two convicted hosts must keep running, or a domain's only one.
-   */
+  /** Complaints can convict a host that has crashed, before its domain reports it. */
   private void checkWithholding(int domain, AbuseRecord.Builder record) {
-    DomainRecord.Builder owner = state.domains.get(domain);
     List<Integer> runningHosts =
         record.getWithholdingHostsList().stream()
-            .filter(host -> !owner.getSilent() && !owner.getLagging())
-            .filter(
-                host -> state.hosts.get(host).hasPurgatory() && !state.hosts.get(host).getDown())
+            .filter(host -> state.hosts.get(host).hasPurgatory() && isRunning(host))
             .toList();
     record.clearWithholdingHosts().addAllWithholdingHosts(runningHosts);
     if (state.getActiveMs() >= record.getWindowEndMs()
-        && runningHosts.size() >= Math.min(2, state.roster.getActiveHosts(domain).size())) {
+        && runningHosts.size() >= getMinHostCount(domain)) {
       confirmAbuse(domain, record);
     }
+  }
+
+  private void checkStoppedHosts(int domain, BitSet stoppedHosts) {
+    if (stoppedHosts.isEmpty()
+        || state.roster.getActiveHosts(domain).stream()
+                .filter(host -> stoppedHosts.get(host) && isRunning(host))
+                .count()
+            < getMinHostCount(domain)) {
+      return;
+    }
+    AbuseRecord.Builder record = openRecord(domain, Abuse.ABUSE_WITHHOLDING);
+    long nowMs = state.getActiveMs();
+    if (nowMs >= record.getStoppedExpiryMs()) {
+      record.setStoppedSinceMs(nowMs);
+    }
+    record.setStoppedExpiryMs(nowMs + 2 * state.timeouts.maxLagMs);
+    if (nowMs >= record.getStoppedSinceMs() + STOPPED_TIMEOUTS * state.timeouts.suspicionMs) {
+      confirmAbuse(domain, record);
+    }
+  }
+
+  /** One machine can fail, or be far too slow. */
+  private int getMinHostCount(int domain) {
+    return Math.min(2, state.roster.getActiveHosts(domain).size());
+  }
+
+  private boolean isRunning(int host) {
+    DomainRecord.Builder domain = state.domains.get(state.roster.getDomainOf(host));
+    return !domain.getSilent() && !domain.getLagging() && !state.hosts.get(host).getDown();
   }
 
   private void confirmAbuse(int domain, AbuseRecord.Builder record) {
