@@ -69,10 +69,9 @@ public final class Substitutions {
     List<CandidateRecord.Builder> learners = new ArrayList<>(promotions.listSubstitutes(group));
     learners.removeIf(learner -> !isRecentlyHeard(learner));
     for (MemberState member : members) {
-      for (CandidateRecord.Builder learner : learners) {
-        if (maySubstitute(group, member, learner)) {
-          substituteMember(group, member, learner);
-          learners.remove(learner);
+      for (int index = 0; index < learners.size(); index++) {
+        if (maySubstitute(group, member, learners.get(index))) {
+          substituteMember(group, member, learners.remove(index));
           break;
         }
       }
