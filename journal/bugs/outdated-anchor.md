@@ -41,7 +41,8 @@ Asking one standby of each domain first would save handshakes, and needs a secon
 **Under a genesis file before version 5,** protocol 6 sets `quorum_ends_epoch` in every new membership, and starts an epoch for it just after the activation.
 Waiting for the next change would have left the epoch that growth ends unprotected. A party that knows such a membership needs Q - 1 attestations for its end, in both verifiers.
 The first version started that epoch in the activating commit. `votesThatAnOldBuildCanHaveCastDoNotCount` then failed, because a new epoch clears the bound on old builds' rounds; it now waits for those rounds.
-The tests are `VersionActivationTest.aQuorumEndsEveryEpochAfterTheActivation` and the vectors `upgraded-epoch-ends`. The cost is one epoch, which verifiers of later receipts need in `epochs.json`.
+The tests are `VersionActivationTest.aQuorumEndsEveryEpochAfterTheActivation` and the vectors `upgraded-epoch-ends`. The cost is one epoch, which verifiers of later receipts need in `epochs.json`; `StoredReceiptTest` now supplies it.
+`bin/upgrade-trial` passed once from each of 0.2.0, 0.3.0 and 0.4.0, at 880324d4.
 
 ## Forged records of an ended epoch
 

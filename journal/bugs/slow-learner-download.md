@@ -16,3 +16,6 @@ sources still kept the state for it. A source's refusal for its rate limit looke
 **Cost.** If more than f sources are silent and the others lack the state, the download starts again after 30 s in place of 2 s. Where a vacancy waits, the log moves the candidate after 10 s, as before.
 
 **Test.** `TransferTest.aSlowDownloadContinuesWhileSourcesKeepItsUnlistedCheckpoint` failed at 4 and 6 Mbit/s without the fix.
+
+**In 0.6.0** a download still restarted at other rates and sizes, which [background transfers](../background-transfers.md) ends; `BackgroundTransferTest` covers it.
+At 880324d4, in one run each on real processes, 20 MB took 31 s at 6 Mbit/s and 10 MB took 57 s at 2 Mbit/s. Neither restarted, and the link carried 22.1 and 14.4 MB.
