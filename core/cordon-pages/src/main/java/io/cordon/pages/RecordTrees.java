@@ -78,6 +78,11 @@ final class RecordTrees {
         : readGroupFromDisk(address);
   }
 
+  /** See {@link GroupCache#replaceGroup}. */
+  boolean replaceCachedGroup(RecordAddress oldAddress, RecordAddress address, StoredGroup group) {
+    return cache.replaceGroup(storeNumber, oldAddress, address, group);
+  }
+
   /** As {@link #writeSubtree}, and remembers what a release of {@code base} will free. */
   RecordAddress writeVersion(
       Subtree root, @Nullable StoredRoot base, NavigableMap<NodePosition, StoredRoot> staged)
@@ -129,8 +134,9 @@ final class RecordTrees {
     if (base != null && (subtree.isPage() || !base.address().isGroup())) {
       replaced.addSubtree(base.address());
     }
+    SegmentLog.Generation generation = log.selectGeneration(subtree.isShortLived());
     if (subtree.isPage()) {
-      RecordAddress address = log.appendPage(subtree.readEntries());
+      RecordAddress address = log.appendPage(generation, subtree.readEntries());
       subtree.setLocator(address.toLocator());
       return address;
     }
@@ -167,10 +173,9 @@ final class RecordTrees {
       }
     }
     byte[] bytes = group.encodeGroup();
-    RecordAddress address = log.appendRecord(SegmentLog.Generation.NEW, bytes, /* isGroup= */ true);
+    RecordAddress address = log.appendRecord(generation, bytes, /* isGroup= */ true);
     content.setWrittenRecord(new LocatedRecord(this, address, bytes));
-    // A new subtree, as in an import, is no likelier to be read than any other.
-    if (baseGroup != null) {
+    if (base == null || !replaceCachedGroup(base.address(), address, group)) {
       cache.addGroup(storeNumber, address, group);
     }
     return address;
