@@ -56,3 +56,8 @@ measurement and not the product, and later figures include it.
 | Not verifying a block that its author delivers | A correct block could then have a parent that nobody else accepts. |
 | A payload allowance that follows the median domain | Probes can demand more than that from one correct domain. |
 | Optimizing the state machine | A commit takes 0.67 ms on the development machine, and no method has over 4% of it. |
+
+## Second trials
+
+1. With shorter pauses, rotating proposers and quotas for strangers, what remain of the latency and of the failures under attack?
+2. Is 70% still the best target for a validator's event loop?
