@@ -143,6 +143,13 @@ record AttackContext(
         .toList();
   }
 
+  boolean isMember(long replicaId) {
+    return Views.findByReplicaId(
+            getView().getGroup(ReplicaIds.getShard(replicaId)).getView().getMembersList(),
+            replicaId)
+        != null;
+  }
+
   boolean isLearner(long replicaId) {
     return Views.findByReplicaId(
             getView().getGroup(ReplicaIds.getShard(replicaId)).getCandidatesList(), replicaId)

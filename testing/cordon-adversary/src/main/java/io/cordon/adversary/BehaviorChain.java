@@ -3,10 +3,11 @@ package io.cordon.adversary;
 import com.google.protobuf.ByteString;
 import io.cordon.consensus.LogApplication;
 import io.cordon.protocol.runtime.Channel;
+import io.cordon.protocol.runtime.ClientConnection;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** Passes peer messages, replies and commits through {@code first} and then {@code second}. */
+/** Passes peer messages, calls, replies and commits through {@code first} and then {@code second}. */
 record BehaviorChain(Behavior first, Behavior second) implements Behavior {
   static Behavior chainBehaviors(Behavior... behaviors) {
     return Arrays.stream(behaviors).reduce(BehaviorChain::new).orElseThrow();
@@ -39,6 +40,13 @@ record BehaviorChain(Behavior first, Behavior second) implements Behavior {
   @Override
   public void sendToClient(ByteString message, Consumer<ByteString> next) {
     first.sendToClient(message, reply -> second.sendToClient(reply, next));
+  }
+
+  @Override
+  public void receiveFromClient(
+      ClientConnection connection, ByteString message, Consumer<ByteString> next) {
+    first.receiveFromClient(
+        connection, message, call -> second.receiveFromClient(connection, call, next));
   }
 
   @Override

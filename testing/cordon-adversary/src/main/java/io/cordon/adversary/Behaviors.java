@@ -32,6 +32,15 @@ public final class Behaviors {
   private static final Set<String> TARGETED_NAMES =
       Set.of(
           FORGE_CHANGES,
+          "delay-replies",
+          "delay-reports",
+          "drop-requests",
+          "exploit-margins",
+          "feign-overtaken",
+          "lengthen-rounds",
+          "shorten-rounds",
+          "steer-substitutes",
+          "withhold-in-turn",
           "feign-backlog",
           "feign-overload",
           "invalid-tags",
@@ -46,6 +55,28 @@ public final class Behaviors {
           defineBehavior("slow", SlowBehavior::new, "messages_delayed"),
           defineBehavior(
               "lag-learners", LagLearnersBehavior::new, "items_withheld", "items_delayed"),
+          defineBehavior("delay-replies", DelayRepliesBehavior::new, "messages_delayed"),
+          defineBehavior("delay-reports", DelayReportsBehavior::new, "reports_delayed"),
+          defineBehavior("drop-requests", DropRequestsBehavior::new, "requests_dropped"),
+          defineBehavior("feign-overtaken", FeignOvertakenBehavior::new, "gaps_feigned"),
+          defineBehavior("withhold-in-turn", WithholdInTurnBehavior::new, "frames_altered"),
+          defineBehavior(
+              "steer-substitutes", SteerSubstitutesBehavior::new, "batches_proposed", "complaints"),
+          defineBehavior("lengthen-rounds", Behaviors::createLongRounds, "requests_forged"),
+          defineBehavior(
+              "shorten-rounds",
+              attack -> new FalseIntervalBehavior(attack, /* requestedMs= */ 1),
+              "requests_forged"),
+          defineBehavior(
+              "exploit-margins",
+              attack ->
+                  chainBehaviors(
+                      new DelayReportsBehavior(attack),
+                      new DelayRepliesBehavior(attack),
+                      createLongRounds(attack)),
+              "reports_delayed",
+              "messages_delayed",
+              "requests_forged"),
           defineBehavior("split-bundles", SplitBundlesBehavior::new, "bundles_split"),
           defineBehavior("cross-shard", CrossShardBehavior::new, "batches_proposed"),
           defineBehavior(
@@ -268,6 +299,10 @@ public final class Behaviors {
   private static Map.Entry<String, Definition> defineBehavior(
       String name, Function<AttackContext, Behavior> factory, String... actions) {
     return Map.entry(name, new Definition(factory, List.of(actions)));
+  }
+
+  private static Behavior createLongRounds(AttackContext attack) {
+    return new FalseIntervalBehavior(attack, /* requestedMs= */ 1_000);
   }
 
   private static Behavior createFalseProbes(AttackContext attack) {

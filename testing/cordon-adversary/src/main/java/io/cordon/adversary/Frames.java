@@ -9,7 +9,12 @@ import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.BlockHeader;
 import io.cordon.protocol.proto.Payload;
 import io.cordon.protocol.proto.SignedHeader;
+import io.cordon.protocol.runtime.Channel;
+import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeMessage;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import io.cordon.replica.proto.ReplicaMessage;
 
 /** Decodes and alters the frames that the node inside a compromised host sends. */
@@ -44,6 +49,30 @@ final class Frames {
 
   static BlockHeader parseBlockHeader(ByteString block) {
     return Messages.parseTrusted(EncodedBlock.parser(), block).getSignedHeader().getHeader();
+  }
+
+  /** Returns {@code message} without the headers of the replica ids that {@code filter} selects. */
+  static ByteString removeHeaders(Channel channel, ByteString message, LongPredicate filter) {
+    Predicate<SignedHeader> isKept = header -> !filter.test(header.getSignature().getReplicaId());
+    if (channel == Channel.REPLICA) {
+      ReplicaMessage original = parseReplicaMessage(message);
+      return original.toBuilder()
+          .clearHeaders()
+          .addAllHeaders(original.getHeadersList().stream().filter(isKept).toList())
+          .build()
+          .toByteString();
+    }
+    if (channel != Channel.PROBE) {
+      return message;
+    }
+    ProbeMessage.Builder probe = parseProbeMessage(message).toBuilder();
+    for (Answer.Builder answer : probe.getAnswersBuilderList()) {
+      List<SignedHeader> headers = answer.getHeadersList().stream().filter(isKept).toList();
+      answer.clearHeaders().addAllHeaders(headers);
+    }
+    // The host's own witness would relay them.
+    List<SignedHeader> relayed = probe.getRelayedHeadersList().stream().filter(isKept).toList();
+    return probe.clearRelayedHeaders().addAllRelayedHeaders(relayed).build().toByteString();
   }
 
   static SignedHeader invalidateSignature(SignedHeader signed) {

@@ -19,6 +19,18 @@ record ProbeTolerance(AttackContext attack) {
     return Math.clamp(maxSilenceMs - attack.getElapsedMs() / 5, 0, maxSilenceMs * 9 / 10);
   }
 
+  /** Returns the delay of the reports of a member that keeps reporting earlier checkpoints. */
+  long getReportDelayMs() {
+    return getSuspicionTimeoutMs() * 5;
+  }
+
+  /** Returns the time after a demand for a report within which such a member must submit any. */
+  long getProgressDelayMs() {
+    return Math.max(
+        getSuspicionTimeoutMs() / 4,
+        attack.host().cluster().getParameters().getCheckpointIntervalMs());
+  }
+
   /** Returns the time that a gap adds to the allowance for a header. */
   long getGapExtensionMs() {
     return getSuspicionTimeoutMs() / 4;

@@ -9,6 +9,7 @@ import io.cordon.simulator.faults.RandomChoices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -157,6 +158,11 @@ public record Attack(
 
   /** With more than one object for each, the groups are shards that the genesis lists. */
   Scenario createScenario(int objectsPerShard) {
+    return createScenario(objectsPerShard, /* hostileLearnersFirst= */ false);
+  }
+
+  /** With {@code hostileLearnersFirst}, the other hostile domains rank next after the members. */
+  Scenario createScenario(int objectsPerShard, boolean hostileLearnersFirst) {
     RandomGenerator random = new SplittableRandom(seed).split();
     List<Integer> domains = IntStream.range(0, domainCount).boxed().toList();
     List<Integer> hostile =
@@ -186,6 +192,9 @@ public record Attack(
                         new ArrayList<>(RandomChoices.drawSubset(random, hostile, hostileCount));
                     pinned.addAll(
                         RandomChoices.drawSubset(random, correct, groupSize - hostileCount));
+                    if (hostileLearnersFirst) {
+                      pinned.addAll(hostile.stream().filter(Predicate.not(pinned::contains)).toList());
+                    }
                     genesis
                         .getObjectsBuilderList()
                         .subList(shard * objectsPerShard, (shard + 1) * objectsPerShard)

@@ -64,6 +64,11 @@ final class AttackCommand implements Callable<Integer> {
           "One object each, with that many compromised members. Default: ${DEFAULT-VALUE}.")
   List<Integer> hostileMemberCounts = List.of(1, 3, 4);
 
+  @Option(
+      names = "--hostile-learners-first",
+      description = "Ranks the other compromised domains next after each object's members.")
+  boolean hostileLearnersFirst;
+
   @Option(names = "--faults", description = "Also injects faults into correct hosts.")
   boolean withFaults;
 
@@ -128,7 +133,7 @@ final class AttackCommand implements Callable<Integer> {
               .map(
                   attack ->
                       executor.submit(
-                          () -> new AttackSimulation(attack, objectsPerShard, options).runAttack()))
+                          () -> new AttackSimulation(attack, attack.createScenario(objectsPerShard, hostileLearnersFirst), options).runAttack()))
               .toList();
       for (int i = 0; i < attacks.size(); i++) {
         RunResult result = futures.get(i).get();

@@ -43,8 +43,12 @@ public final class AttackSimulation {
   }
 
   AttackSimulation(Attack attack, int objectsPerShard, TraceOptions traceOptions) {
+    this(attack, attack.createScenario(objectsPerShard), traceOptions);
+  }
+
+  AttackSimulation(Attack attack, Scenario scenario, TraceOptions traceOptions) {
     this.attack = attack;
-    scenario = attack.createScenario(objectsPerShard);
+    this.scenario = scenario;
     simulation = new Simulation(scenario, traceOptions);
     simulation.floodIntervalMs = attack.conditions().floodIntervalMs();
   }
