@@ -7,7 +7,9 @@ import io.cordon.protocol.runtime.ClientConnection;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** Passes peer messages, calls, replies and commits through {@code first} and then {@code second}. */
+/**
+ * Passes peer messages, calls, replies and commits through {@code first} and then {@code second}.
+ */
 record BehaviorChain(Behavior first, Behavior second) implements Behavior {
   static Behavior chainBehaviors(Behavior... behaviors) {
     return Arrays.stream(behaviors).reduce(BehaviorChain::new).orElseThrow();

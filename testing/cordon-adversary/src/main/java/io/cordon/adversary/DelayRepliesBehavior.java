@@ -85,7 +85,10 @@ final class DelayRepliesBehavior implements Behavior {
         && Frames.parseReplicaMessage(message).getHeadersCount() > 0) {
       ReplicaMessage original = Frames.parseReplicaMessage(message);
       ByteString delayed =
-          ReplicaMessage.newBuilder().addAllHeaders(original.getHeadersList()).build().toByteString();
+          ReplicaMessage.newBuilder()
+              .addAllHeaders(original.getHeadersList())
+              .build()
+              .toByteString();
       headers.holdAction(() -> next.acceptMessage(host, channel, delayed));
       next.acceptMessage(host, channel, original.toBuilder().clearHeaders().build().toByteString());
     } else if (channel == Channel.PROBE) {

@@ -12,10 +12,10 @@ import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.replica.proto.Answer;
 import io.cordon.replica.proto.ProbeMessage;
+import io.cordon.replica.proto.ReplicaMessage;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import io.cordon.replica.proto.ReplicaMessage;
 
 /** Decodes and alters the frames that the node inside a compromised host sends. */
 final class Frames {

@@ -193,7 +193,8 @@ public record Attack(
                     pinned.addAll(
                         RandomChoices.drawSubset(random, correct, groupSize - hostileCount));
                     if (hostileLearnersFirst) {
-                      pinned.addAll(hostile.stream().filter(Predicate.not(pinned::contains)).toList());
+                      pinned.addAll(
+                          hostile.stream().filter(Predicate.not(pinned::contains)).toList());
                     }
                     genesis
                         .getObjectsBuilderList()

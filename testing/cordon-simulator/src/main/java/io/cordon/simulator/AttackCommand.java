@@ -133,7 +133,12 @@ final class AttackCommand implements Callable<Integer> {
               .map(
                   attack ->
                       executor.submit(
-                          () -> new AttackSimulation(attack, attack.createScenario(objectsPerShard, hostileLearnersFirst), options).runAttack()))
+                          () ->
+                              new AttackSimulation(
+                                      attack,
+                                      attack.createScenario(objectsPerShard, hostileLearnersFirst),
+                                      options)
+                                  .runAttack()))
               .toList();
       for (int i = 0; i < attacks.size(); i++) {
         RunResult result = futures.get(i).get();
