@@ -77,3 +77,13 @@ In a step to twice the capacity, fast proposers admitted requests until slower h
 when f + 2 domains sign 300 ms late, which f hostile ones cannot cause among 2f + 2 copies. Then 25 did.
 
 `OverloadLimitsTest.aStepInTheDelayOfAClientsLinkFailsNoRequest` now passes, but one of three other seeds fails it, so that issue stays open.
+
+## Mistakes of the first rotation
+
+A model found these by writing `RotationRetryTest` against the first commit.
+
+| case | result | correction |
+|---|---|---|
+| Four members feign an overload, and a flood leaves no host idle | 3,470 of 6,000 requests failed, because every failover needed an idle host | A refusing host loses its slots, and a quick refusal leads to the next host of the slot |
+| A client's last request goes to a silent host | It was never hedged, because no later request overtook it | Hedges wait only while new requests are being sent |
+| Two members drop 30% of their requests | A p99 of 2.2 s, because large batches earn little hedge budget | A request that is overtaken by a whole hedge delay counts as lost, and each failure halves a host's share |

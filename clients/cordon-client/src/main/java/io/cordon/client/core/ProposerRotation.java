@@ -31,6 +31,9 @@ final class ProposerRotation {
   /** A suspected host keeps this much of its weight, because a slow log makes every host slow. */
   private static final double SUSPECTED_SHARE = 0.1;
 
+  /** Each further failure halves that share, up to this many times. */
+  private static final int MAX_HALVINGS = 4;
+
   private static final long QUERY_INTERVAL_MS = 2_000;
 
   private static final long CLOCK_WINDOW_MS = 2_000;
@@ -115,15 +118,19 @@ final class ProposerRotation {
       int host = hosts.get(index);
       double draw = new SplittableRandom((long) slot << 32 | shard << 16 ^ host).nextDouble();
       scores[index] =
-          -StrictMath.log(draw)
-              / Math.min(weights[index], maxWeight)
-              / (health.isSuspected(host) ? SUSPECTED_SHARE : 1);
+          -StrictMath.log(draw) / Math.min(weights[index], maxWeight) / computeSuspectedShare(host);
     }
     return IntStream.range(0, scores.length)
         .boxed()
         .sorted(Comparator.comparingDouble(index -> scores[index]))
         .map(hosts::get)
         .toList();
+  }
+
+  private double computeSuspectedShare(int host) {
+    return health.isSuspected(host)
+        ? SUSPECTED_SHARE / (1 << Math.min(health.getFailureCount(host) - 1, MAX_HALVINGS))
+        : 1;
   }
 
   private double computeWeight(int host, long nowMs) {

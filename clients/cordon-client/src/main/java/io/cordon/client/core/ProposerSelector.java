@@ -56,6 +56,7 @@ final class ProposerSelector {
 
     int slot;
     int requestCount;
+    long lastTurnMs;
     int receiptCount;
     final RequestRate rate = new RequestRate();
     long lastReceiptMs = Long.MIN_VALUE;
@@ -82,7 +83,8 @@ final class ProposerSelector {
   }
 
   /** Returns the number that selects one of the shard's fixed proposers for a new request. */
-  int takeTurn(View view) {
+  int takeTurn(View view, long nowMs) {
+    getEntry(view).lastTurnMs = nowMs;
     return getEntry(view).requestCount++;
   }
 
@@ -211,6 +213,11 @@ final class ProposerSelector {
 
   boolean isRotating(int shard) {
     return !getEntry(shard).rotatingHosts.isEmpty();
+  }
+
+  /** Returns whether the shard rotates, and has had a new request since {@code timeMs}. */
+  boolean isRotatingSince(int shard, long timeMs) {
+    return isRotating(shard) && getEntry(shard).lastTurnMs >= timeMs;
   }
 
   boolean hasReceiptSince(int shard, long timeMs) {

@@ -50,7 +50,7 @@ final class RetryPolicy {
   }
 
   Send planFirstSend(PendingRequest pending, View view, long nowMs) {
-    pending.turn = proposers.takeTurn(view);
+    pending.turn = proposers.takeTurn(view, nowMs);
     Send send = planUsualSend(pending, view, nowMs);
     return pushback.hasBacklog(send.host(), nowMs)
         ? planBypass(pending, send.host(), view, nowMs)
@@ -119,7 +119,7 @@ final class RetryPolicy {
 
   private boolean isAvoided(PendingRequest pending, int host, long nowMs) {
     return pending.isTriedInPass(host)
-        || pushback.hasBacklog(host, nowMs)
+        || pushback.isRefusing(REFUSAL_REASON_OVERLOADED, pending, host, nowMs)
         || pushback.isRefusing(REFUSAL_REASON_UNAVAILABLE, pending, host, nowMs);
   }
 
@@ -262,7 +262,12 @@ final class RetryPolicy {
   }
 
   private @Nullable Send planFailover(PendingRequest pending, View view, long nowMs) {
-    if (pending.attempts.size() == 1
+    // A refusal without a wait shows no queue that the next host would have too.
+    if ((!pending.refusedQueueing
+            || (pending.shedReason == REFUSAL_REASON_OVERLOADED
+                && nowMs - pending.attempts.getFirst().firstSendMs
+                    < hedging.getUnprovenHedgeDelayMs()))
+        && pending.countRejections() == 0
         && findNextOwner(pending, view, nowMs) instanceof OptionalInt owner
         && owner.isPresent()) {
       return new Send(owner.getAsInt());
@@ -283,9 +288,12 @@ final class RetryPolicy {
   private @Nullable Send planHedge(PendingRequest pending, Attempt waiting, View view, long nowMs) {
     // New requests test every host of a rotation, so a hedge can help only once one is answered.
     boolean waitsForShard =
-        proposers.isRotating(pending.shard)
+        proposers.isRotatingSince(pending.shard, nowMs - hedging.getUnprovenHedgeDelayMs())
             && proposers.getOvertakenMs(pending.shard, waiting.lastSendMs) <= 0;
-    OptionalInt owner = waitsForShard ? OptionalInt.empty() : findNextOwner(pending, view, nowMs);
+    OptionalInt owner =
+        waitsForShard || pending.refusedQueueing
+            ? OptionalInt.empty()
+            : findNextOwner(pending, view, nowMs);
     OptionalInt proposer = findProposerAfterProbe(pending, view, nowMs);
     int host = owner.orElseGet(() -> proposer.orElseGet(() -> selectAnyHost(pending, view, nowMs)));
     boolean silent =
@@ -316,7 +324,10 @@ final class RetryPolicy {
       host = idleHost.getAsInt();
     }
     return silent
-            || (isLost(pending, waiting, nowMs)
+            || ((isLost(pending, waiting, nowMs)
+                    || (owner.isPresent()
+                        && proposers.getOvertakenMs(pending.shard, waiting.lastSendMs)
+                            >= hedging.getHedgeDelayMs(view, nowMs)))
                 && hedging.tryAcquireRetry(pending.shard, host, nowMs))
             || hedging.tryAcquireHedge(nowMs)
         ? new Send(
@@ -329,8 +340,7 @@ final class RetryPolicy {
    * A repeat adds no batch and starts no queue there, so that host need not be idle.
    */
   private OptionalInt findNextOwner(PendingRequest pending, View view, long nowMs) {
-    return pending.refusedQueueing
-            || pushback.isShedding(pending.shard, nowMs)
+    return pushback.isShedding(pending.shard, nowMs)
             || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
         ? OptionalInt.empty()
         : proposers.findSlotOwner(

@@ -64,7 +64,7 @@ class ProposerRotationTest {
     health.recordFailure(4, 0, 0);
     assertThat(Collections.frequency(listOwners(0), 4)).isBetween(50, 150);
 
-    HOSTS.forEach(host -> health.recordFailure(host, 1, 1));
+    HOSTS.forEach(host -> health.recordFailure(host, 0, 0));
     assertThat(listOwners(0)).isEqualTo(owners);
   }
 

@@ -96,11 +96,12 @@ class ProposerSelectorTest {
 
   @Test
   void aHighRateInAnEmptyViewLeavesAProposerForTheNextView() {
-    int expectedHost = selector.findFirstHost(view, selector.takeTurn(view), 0).orElseThrow();
+    int expectedHost =
+        selector.findFirstHost(view, selector.takeTurn(view, timeMs), 0).orElseThrow();
     selector.selectNextHost(view.toBuilder().setNumber(2).clearMembers().build(), _ -> false, 0);
     recordReceipts(50_000, 3_000);
     View nextView = view.toBuilder().setNumber(3).build();
-    assertThat(selector.findFirstHost(nextView, selector.takeTurn(nextView), 1_000))
+    assertThat(selector.findFirstHost(nextView, selector.takeTurn(nextView, timeMs), 1_000))
         .hasValue(expectedHost);
   }
 
@@ -119,7 +120,7 @@ class ProposerSelectorTest {
   private int findProposer(long nowMs) {
     OptionalInt owner = selector.findSlotOwner(view, _ -> false, nowMs);
     return owner.orElseGet(
-        () -> selector.findFirstHost(view, selector.takeTurn(view), nowMs).orElseThrow());
+        () -> selector.findFirstHost(view, selector.takeTurn(view, timeMs), nowMs).orElseThrow());
   }
 
   private void recordReceipts(int requestsPerSecond, long durationMs) {

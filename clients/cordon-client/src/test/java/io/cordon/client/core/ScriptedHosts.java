@@ -81,6 +81,9 @@ final class ScriptedHosts implements ClientEnvironment {
   long deadlineMs;
   long computeDelayMs;
 
+  /** What every reply reports. */
+  int shardRequestsPerSecond;
+
   /** How long a state occupies the link that all replies share. */
   long stateTransferMs;
 
@@ -250,7 +253,12 @@ final class ScriptedHosts implements ClientEnvironment {
               ? () -> core.onConnectionFailure(host)
               : () ->
                   core.onMessage(
-                      host, answer.setCallId(message.getCallId()).build().toByteString()));
+                      host,
+                      answer
+                          .setCallId(message.getCallId())
+                          .setShardRequestsPerSecond(shardRequestsPerSecond)
+                          .build()
+                          .toByteString()));
     }
   }
 
