@@ -36,6 +36,8 @@ All were compared on paper, and the chosen ones measured together.
   correct proposer does.
 - **Not a handshake.** Only its address is known.
 - **Not a backlog during a restriction.** A few viewers of status pages exceed a quarter of the allowance, so a wrong restriction would double for ever.
+- **Not a poll for epochs.** A first version counted every `CATCH_UP` message of a non-standby, but each host sends those to standbys. With that version,
+  240 seeds of the simulator had no correct host that restricted a correct domain.
 - **A backlog of unsolicited messages, for 12 s.** Offers of evidence last a few seconds. A source of change blocks counts as a group peer.
 - **A message of the log from a host that is no standby.** This is what catches the test adversary within about two seconds. An attacker that
   sends only plausible messages keeps its allowance and opens one connection a second for those 12 s and its bursts, and again after each restriction.

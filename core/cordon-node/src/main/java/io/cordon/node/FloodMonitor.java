@@ -89,8 +89,11 @@ public final class FloodMonitor {
 
   /** Counts a message of the known {@code host} as an offence if its role cannot send it. */
   void recordMessage(int host, Channel channel) {
-    if ((channel == Channel.CONSENSUS || channel == Channel.CATCH_UP)
-        && !roster.get().isStandby(host)) {
+    // Every host asks standbys for new epochs on CATCH_UP.
+    boolean needsStandby =
+        channel == Channel.CONSENSUS
+            || (channel == Channel.CATCH_UP && !roster.get().isStandby(context.host()));
+    if (needsStandby && !roster.get().isStandby(host)) {
       recordOffence(roster.get().getDomainOf(host));
     }
   }

@@ -82,6 +82,15 @@ class FloodMonitorTest {
   }
 
   @Test
+  void aStandbyTakesAnyNumberOfPollsForEpochs() {
+    for (int index = 0; index < 100; index++) {
+      monitor.recordMessage(13, Channel.CATCH_UP);
+    }
+
+    assertThat(restrictedDomains).isEmpty();
+  }
+
+  @Test
   void aHostWithAnOutdatedStateRestrictsNobody() {
     stateCurrent = false;
     backlogged = true;
