@@ -104,6 +104,7 @@ Each entry records one decision or check, with its options and measurements as t
 
 ## Operations
 
+- [Quarantine, attribution and rebuilds](incident-response.md)
 - [Membership changes](membership-changes.md)
 - [Limits on removed hosts and domains](membership-limits.md)
 - [Changes that stall the log, and the protocol version](change-checks.md)

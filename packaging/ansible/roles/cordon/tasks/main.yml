@@ -1,12 +1,5 @@
 - name: Install the software
   ansible.builtin.import_tasks: install_software.yml
 
-- name: Create the key and the host directory
-  ansible.builtin.import_tasks: initialize_host.yml
-  become_user: "{{ cordon_user }}"
-  environment: "{{ cordon_command_environment }}"
-  when: not cordon_host_key.stat.exists
-
-- name: Start the manager
-  ansible.builtin.systemd: {name: cordon, enabled: true, state: started}
-  when: cordon_genesis is defined
+- name: Start the host
+  ansible.builtin.import_tasks: start_host.yml

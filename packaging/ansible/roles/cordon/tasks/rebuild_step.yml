@@ -12,8 +12,9 @@
   ansible.builtin.include_tasks: replace_keys.yml
   when: cordon_batch_plans | selectattr('due') | list | length > 0
 
+# Nothing else may precede this, because a host that misses its grace period enters purgatory.
 - name: Write the host directory, and start the manager
-  ansible.builtin.import_tasks: main.yml
+  ansible.builtin.import_tasks: start_host.yml
 
 - name: Wait for the domain's copies
   ansible.builtin.import_tasks: wait_locally.yml

@@ -29,6 +29,9 @@ public final class Attribution {
   /** Hosts must remain {@link StoppedHolders} for this many: 24 s. */
   private static final int STOPPED_TIMEOUTS = 6;
 
+  /** One machine can fail, or be far too slow. */
+  private static final int MIN_WITHHOLDING_HOST_COUNT = 2;
+
   /** The complaints after one pause or partition can fall in two periods. */
   private static final int MIN_FALSE_PERIOD_COUNT = 3;
 
@@ -162,17 +165,20 @@ public final class Attribution {
             .toList();
     record.clearWithholdingHosts().addAllWithholdingHosts(runningHosts);
     if (state.getActiveMs() >= record.getWindowEndMs()
-        && runningHosts.size() >= getMinHostCount(domain)) {
+        && runningHosts.size()
+            >= Math.min(MIN_WITHHOLDING_HOST_COUNT, state.roster.getActiveHosts(domain).size())) {
       confirmAbuse(domain, record);
     }
   }
 
   private void checkStoppedHosts(int domain, BitSet stoppedHosts) {
-    if (stoppedHosts.isEmpty()
-        || state.roster.getActiveHosts(domain).stream()
-                .filter(host -> stoppedHosts.get(host) && isRunning(host))
-                .count()
-            < getMinHostCount(domain)) {
+    List<Integer> hosts =
+        state.roster.getActiveHosts(domain).stream()
+            .filter(host -> state.hostLoads[host] > 0)
+            .toList();
+    long stoppedCount =
+        hosts.stream().filter(host -> stoppedHosts.get(host) && isRunning(host)).count();
+    if (stoppedCount < Math.clamp(hosts.size(), 1, MIN_WITHHOLDING_HOST_COUNT)) {
       return;
     }
     AbuseRecord.Builder record = openRecord(domain, Abuse.ABUSE_WITHHOLDING);
@@ -184,11 +190,6 @@ public final class Attribution {
     if (nowMs >= record.getStoppedSinceMs() + STOPPED_TIMEOUTS * state.timeouts.suspicionMs) {
       confirmAbuse(domain, record);
     }
-  }
-
-  /** One machine can fail, or be far too slow. */
-  private int getMinHostCount(int domain) {
-    return Math.min(2, state.roster.getActiveHosts(domain).size());
   }
 
   private boolean isRunning(int host) {
