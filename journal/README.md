@@ -99,6 +99,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [Changing the rules under which a jar runs](containment-versions.md)
 - [Every request starts from the same heap](request-isolation.md)
 - [Jars run in a deterministic JVM](service-process.md)
+- [A jar's calls run speculatively](speculative-batches.md)
+- [Partial fills, overrides and transfers](claim-options.md)
 - [Endorsers keep partial copies](partial-copies.md)
 - [Proofs start only after silence, and have a fixed share](bounded-proofs.md)
 

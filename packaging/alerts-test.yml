@@ -1,5 +1,5 @@
 # Input of `promtool test rules`.
-rule_files: [../examples/monitoring/alerts.yml]
+rule_files: [../examples/monitoring/alerts.yml, ../examples/monitoring/client-alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: one domain, with any number of hosts and series, can neither raise nor hide an alert about the cluster
@@ -116,3 +116,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, subject: d, cause: flooding}
             exp_annotations: {summary: Domain d is suspected of flooding.}
+  - name: failed and slow requests of a gateway raise alerts, and a caller's own errors do not
+    interval: 15s
+    input_series:
+      - {series: 'cordon_gateway_request_duration_seconds_count{instance="a",path="/v1/requests",status="200"}', values: 0+100x20}
+      - {series: 'cordon_gateway_request_duration_seconds_count{instance="a",path="/v1/requests",status="503"}', values: 0+2x20}
+      - {series: 'cordon_gateway_request_duration_seconds_count{instance="b",path="/v1/requests",status="400"}', values: 0+100x20}
+      - {series: 'cordon_gateway_request_duration_seconds_bucket{instance="a",path="/v1/requests",status="200",le="2.0"}', values: 0+95x20}
+      - {series: 'cordon_gateway_request_duration_seconds_bucket{instance="a",path="/v1/requests",status="200",le="5.0"}', values: 0+100x20}
+      - {series: 'cordon_gateway_request_duration_seconds_bucket{instance="a",path="/v1/requests",status="200",le="+Inf"}', values: 0+100x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: CordonRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: Over 1% of the requests to a fail.}
+      - eval_time: 4m
+        alertname: CordonRequestsSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: Over 1% of the requests to a take over 2 s.}
+  - name: an old backup and a failing archive raise alerts
+    interval: 1m
+    input_series:
+      - {series: 'cordon_backup_time_seconds{instance="a"}', values: -90000x200}
+      - {series: 'node_systemd_unit_state{instance="a",name="cordon-client@archive.service",state="active"}', values: 1 1 1 0 1 0}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: CordonBackupOld, exp_alerts: []}
+      - eval_time: 130m
+        alertname: CordonBackupOld
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: No backup is known that is less than 26 hours old.}
+      - {eval_time: 2m, alertname: CordonClientUnitDown, exp_alerts: []}
+      - eval_time: 5m
+        alertname: CordonClientUnitDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, name: cordon-client@archive.service, state: active}
+            exp_annotations: {summary: cordon-client@archive.service on a is stopped or keeps failing.}

@@ -15,4 +15,8 @@ scrape_configs:
     static_configs:
       # For a gateway with TLS, add scheme and tls_config.
       - targets: ["127.0.0.1:8080"]
-rule_files: [alerts.yml]
+  - job_name: cordon-client
+    static_configs:
+      # node_exporter on the machines of backups, the archive and the index.
+      - targets: ["127.0.0.1:9100"]
+rule_files: [alerts.yml, client-alerts.yml]

@@ -38,5 +38,6 @@
   ansible.builtin.command: {argv: [nice, "{{ cordon_release }}/bin/create-manager-cache"]}
   environment: "{{ cordon_command_environment | combine({'HOME': cordon_home, 'XDG_CACHE_HOME': '', 'CORDON_NO_CLASS_CACHE': ''}) }}"
   become_user: "{{ cordon_user }}"
+  when: inventory_hostname in groups.cordon | default([])
   register: cordon_cache_result
   changed_when: cordon_cache_result.stdout is match('Wrote')

@@ -1,5 +1,7 @@
 package io.cordon.manager.status;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
@@ -130,7 +132,7 @@ final class ClusterPage {
   }
 
   private void addActivity() {
-    ActivityTables tables = new ActivityTables(model.aggregateActivity(), MAX_ACTIVITY_ROWS);
+    ActivityTables tables = new ActivityTables(model.getActivity(), MAX_ACTIVITY_ROWS);
     html.addText("h2", "Load and recovery of the cluster");
     tables.listSummaryLines().forEach(line -> html.addText("p", line));
     html.addElement(
@@ -190,7 +192,7 @@ final class ClusterPage {
             .toList());
     html.addSection(
         "Recoveries since this manager started",
-        List.of("Convicted (UTC)", "Domains", "Replicas", "Replaced after"),
+        List.of("Convicted (UTC)", "Domains", "Replicas", "From then until replaced"),
         overview.recoveries().stream().map(ClusterPage::createRecoveryRow).toList());
     html.addSection(
         "Events since this manager started",
@@ -204,6 +206,30 @@ final class ClusterPage {
                         event.kind().message + ": " + PageModel.formatNames(event.subjects())))
             .toList());
     addShards();
+    addSites();
+  }
+
+  private void addSites() {
+    Map<String, List<Integer>> domainsBySite =
+        roster.getActiveDomains().stream()
+            .filter(domain -> !roster.getDomain(domain).getSite().isEmpty())
+            .collect(Collectors.groupingBy(domain -> roster.getDomain(domain).getSite(), TreeMap::new, Collectors.toList()));
+    if (!domainsBySite.isEmpty()) {
+      html.addSection(
+          "Sites",
+          List.of("Site", "Domains in the log", "Active hosts", "The log after its loss"),
+          domainsBySite.entrySet().stream().map(site -> createSiteRow(site.getKey(), site.getValue())).toList());
+    }
+  }
+
+  private List<String> createSiteRow(String site, List<Integer> domains) {
+    long presentCount = domains.stream().filter(domain -> !overview.missingDomains().contains(domain)).count();
+    List<Integer> hosts = domains.stream().flatMap(domain -> roster.getActiveHosts(domain).stream()).toList();
+    return List.of(
+        site,
+        presentCount + " of " + domains.size(),
+        hosts.stream().filter(host -> model.getHostState(host).equals("active")).count() + " of " + hosts.size(),
+        presentCount <= model.countToleratedDomains() ? "continues" : "stops");
   }
 
   private void addLegend() {

@@ -1,5 +1,9 @@
 package io.cordon.manager.status;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Abuses;
 import io.cordon.protocol.FrozenShards;
@@ -26,6 +30,7 @@ final class HealthSummary {
   /** In descending order. One host's failed attempts do not show whether their retries succeed. */
   private enum Severity {
     NOT_SERVING("failed", "Not serving. "),
+    CLUSTER_FAILING("failed", "Attempts fail throughout the cluster. "),
     ATTEMPTS_FAILING("failed", "Attempts fail here, and clients may retry elsewhere. "),
     STARTING("degraded", "Starting. "),
     DEGRADED("degraded", "Serving. "),
@@ -52,6 +57,7 @@ final class HealthSummary {
     checkLog();
     checkObjects();
     checkRequests();
+    checkReportedAttempts();
     checkOtherHosts();
     checkHost();
     findings.sort(Comparator.comparing(Finding::severity));
@@ -199,6 +205,44 @@ final class HealthSummary {
           Severity.DEGRADED,
           "The p99 latency of the requests to this host is above " + SLOW_LATENCY_MS + " ms.");
     }
+  }
+
+  /**
+   * Every page shows the same findings. A host can accuse only itself, and a red banner needs the
+   * reports of more than f domains.
+   */
+  private void checkReportedAttempts() {
+    Map<String, ClusterActivity.Attempts> attemptsByHost = new HashMap<>();
+    for (ClusterActivity.HostLoad host : model.getActivity().hosts()) {
+      if (host.reported() instanceof ClusterActivity.Attempts attempts
+          && attempts.attemptsPerSecond() > 0) {
+        attemptsByHost.put(host.name(), attempts);
+      }
+    }
+    List<Integer> failingHosts = new ArrayList<>();
+    List<Integer> slowHosts = new ArrayList<>();
+    Set<Integer> severeDomains = new TreeSet<>();
+    for (int host = 0; host < model.roster.getHostCount(); host++) {
+      if (attemptsByHost.get(model.roster.getHost(host).getName())
+          instanceof ClusterActivity.Attempts attempts) {
+        double percent = 100 * attempts.failedPerSecond() / attempts.attemptsPerSecond();
+        if (percent >= SEVERE_FAILURE_PERCENT) {
+          severeDomains.add(model.roster.getDomainOf(host));
+        }
+        if (percent >= DEGRADED_FAILURE_PERCENT) {
+          failingHosts.add(host);
+        } else if (attempts.meanLatencyMs() > SLOW_LATENCY_MS) {
+          slowHosts.add(host);
+        }
+      }
+    }
+    if (severeDomains.size() > model.roster.getMaxFaulty()) {
+      addFinding(
+          Severity.CLUSTER_FAILING,
+          "Domains with a host at which half of them fail: " + model.formatDomains(List.copyOf(severeDomains)) + ".");
+    }
+    addHostFinding("Hosts that report 5% or more failed attempts: ", failingHosts);
+    addHostFinding("Hosts that report a mean latency above " + SLOW_LATENCY_MS + " ms: ", slowHosts);
   }
 
   private void checkHost() {

@@ -1,5 +1,6 @@
 package io.cordon.manager.status;
 
+import org.jspecify.annotations.Nullable;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.ObjectSet;
@@ -31,6 +32,7 @@ final class PageModel {
   final SortedMap<Integer, Group> groupsByObject = new TreeMap<>();
   private final int[] replicaCounts;
   private final String[] hostStates;
+  private @Nullable ClusterActivity activity;
 
   PageModel(ClusterOverview overview) {
     this.overview = overview;
@@ -176,7 +178,14 @@ final class PageModel {
         .sum();
   }
 
-  ClusterActivity aggregateActivity() {
+  ClusterActivity getActivity() {
+    if (activity == null) {
+      activity = aggregateActivity();
+    }
+    return activity;
+  }
+
+  private ClusterActivity aggregateActivity() {
     ActivityAggregator aggregator = new ActivityAggregator(roster, overview.activity());
     for (Group group : overview.groups()) {
       ShardLearners.Builder learners = ShardLearners.newBuilder();

@@ -1,5 +1,8 @@
 package io.cordon.manager.status;
 
+import io.cordon.replica.proto.HostActivity;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.fixtures.TestCluster;
@@ -25,6 +28,8 @@ class HealthSummaryTest {
   private final DurationHistogram latency = new DurationHistogram();
   private final GlobalState.Builder globalState = GlobalState.newBuilder();
   private final Parameters.Builder parameters = Parameters.newBuilder().setCopyCount(5);
+  private final Map<Integer, ByteString> reportsByHost = new HashMap<>();
+  private final TestCluster.Builder clusterBuilder = TestCluster.newBuilder();
   private int hostsPerDomain = 1;
   private boolean inGracePeriod;
 
@@ -62,6 +67,27 @@ class HealthSummaryTest {
   }
 
   @Test
+  void failuresAtOtherHostsDecideTheBannerAndRedNeedsMoreThanFDomains() {
+    addReport(3, /* failedCount= */ 4);
+    assertThat(renderPage(List.of(), 0)).contains(GREEN_BANNER);
+    addReport(3, /* failedCount= */ 60);
+    addReport(4, /* failedCount= */ 60);
+    assertThat(renderPage(List.of(), 0)).contains(">Serving. Hosts that report 5% or more failed attempts: d03-h00, d04-h00.");
+    addReport(5, /* failedCount= */ 60);
+    assertThat(renderPage(List.of(), 0)).contains("class=\"failed\"", ">Attempts fail throughout the cluster. ");
+  }
+
+  @Test
+  void eachSiteSaysWhetherTheLogSurvivesItsLoss() {
+    clusterBuilder.customizeGenesis(
+        genesis ->
+            genesis.getMembershipBuilder().getDomainsBuilderList().subList(0, 2).forEach(domain -> domain.setSite("oslo")));
+    assertThat(renderPage(List.of(), 0)).contains(">oslo<", ">2 of 2<", ">continues<");
+    assertThat(renderPage(List.of(6), 0)).contains(">stops<");
+    assertThat(renderPage(List.of(0), 0)).contains(">1 of 2<", ">continues<");
+  }
+
+  @Test
   void unconfirmedTimeIsAnOutage() {
     globalState.setTimeUnconfirmed(true);
     assertThat(renderPage(List.of(), 0)).contains(">Not serving. ");
@@ -96,12 +122,16 @@ class HealthSummaryTest {
     assertThat(renderPage(List.of(), 0)).doesNotContain(GREEN_BANNER);
   }
 
+  private void addReport(int host, int failedCount) {
+    reportsByHost.put(host, HostActivity.newBuilder().setAttemptCount(100).setFailedAttemptCount(failedCount).build().toByteString());
+  }
+
   private String renderPage(List<Integer> missingDomains, int failedCount) {
     View.Builder view = View.newBuilder().setReplicaCount(5);
     IntStream.range(0, 5).forEach(host -> view.addMembersBuilder().setHost(host).setDomain(host));
     ClusterOverview overview =
         new ClusterOverview(
-            TestCluster.newBuilder().setDomains(7, hostsPerDomain).build().getRoster(),
+            clusterBuilder.setDomains(7, hostsPerDomain).build().getRoster(),
             globalState.build(),
             List.of(Group.newBuilder().setView(view).build()),
             HostStatus.getDefaultInstance(),
@@ -114,7 +144,7 @@ class HealthSummaryTest {
             new RequestSummary(10_000, 100, failedCount, Map.of(), latency),
             List.of(),
             List.of(),
-            new ActivityReports(parameters.build(), _ -> Optional.empty(), Map.of()));
+            new ActivityReports(parameters.build(), _ -> Optional.empty(), reportsByHost));
     return new StatusPage("cluster", "host").renderPage(overview, "/").orElseThrow();
   }
 }

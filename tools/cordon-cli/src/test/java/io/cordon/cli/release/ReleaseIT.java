@@ -79,6 +79,7 @@ class ReleaseIT {
     assertThat(version).matches("\\d+\\.\\d+\\.\\d+(-SNAPSHOT)?");
     assertThat(listFiles().stream().map(file -> file.getFileName().toString()))
         .contains("cordon-manager-" + version + ".jar", "CHANGELOG.md", "CounterService.java")
+        .contains("sbom.json", "cordon-client-" + version + "-javadoc.jar")
         .noneMatch(
             Pattern.compile("(adversary|testkit|simulator|fixtures|junit|selenium).*\\.jar|\\.key$")
                 .asPredicate());
@@ -88,7 +89,7 @@ class ReleaseIT {
   void thePrescriptionJarLoadsWithItsRevisionAndRetention() throws IOException {
     Path jar =
         listFiles().stream()
-            .filter(file -> file.getFileName().toString().matches("cordon-prescriptions.*jar"))
+            .filter(file -> file.getFileName().toString().matches("cordon-prescriptions-[\\d.]+jar"))
             .findFirst()
             .orElseThrow();
     Service service = ServiceJar.readJar(jar).getService();
@@ -151,6 +152,9 @@ class ReleaseIT {
     assertThat(runProgram(directory, analyzer, "verify", unit))
         .doesNotContain("cordon.service", "cordon-time-sync.service");
     runProgram(directory, analyzer, "security", "--offline=true", "--threshold=20", unit);
+    Path clientUnit = directory.resolve("cordon-client@.service");
+    assertThat(runProgram(directory, analyzer, "verify", clientUnit)).doesNotContain("cordon-");
+    runProgram(directory, analyzer, "security", "--offline=true", "--threshold=20", clientUnit);
   }
 
   @Test
@@ -190,7 +194,7 @@ class ReleaseIT {
   /** Returns the manager's unit. */
   private Path installUnits() throws IOException {
     Path programs = Files.createSymbolicLink(directory.resolve("bin"), installation.resolve("bin"));
-    for (String name : List.of("cordon.service", "cordon-time-sync.service")) {
+    for (String name : List.of("cordon.service", "cordon-time-sync.service", "cordon-client@.service")) {
       Files.writeString(
           directory.resolve(name),
           Files.readString(installation.resolve("systemd").resolve(name))
