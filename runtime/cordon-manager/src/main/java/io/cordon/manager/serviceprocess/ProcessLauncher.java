@@ -104,6 +104,10 @@ final class ProcessLauncher {
           List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:DisableIntrinsic=_vectorizedHashCode"));
       options.add("-XX:MaxJavaStackTraceDepth=" + LegacyFrames.RECORDED_FRAME_COUNT);
     }
+    if (kind == ProcessKind.CURRENT) {
+      int concurrency = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+      options.add("-D" + Speculation.CONCURRENCY_PROPERTY + "=" + concurrency);
+    }
     if (Boolean.getBoolean(RemoteService.INTERPRETER_PROPERTY)) {
       options.add("-Xint");
     }

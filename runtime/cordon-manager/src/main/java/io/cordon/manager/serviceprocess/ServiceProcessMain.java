@@ -46,8 +46,8 @@ final class ServiceProcessMain {
       if (kind == ProcessKind.CURRENT) {
         // The JDK caches the finder. Without java.home, its creation throws an InternalError.
         var _ = ModuleFinder.ofSystem();
+        Speculation.enableSpeculation();
         HostProperties.replaceProperties();
-        SpeculationWatchdog.startChecks();
       }
       Thread.ofPlatform().name("cordon-accept").daemon().start(() -> acceptConnections(server));
       var _ = System.in.read();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,12 @@ final class Speculation {
   private static final int MAX_SLOTS = 4096;
 
   static final int MAX_BYTES = 4 << 20;
+
+  /** Names the number of rounds that can run at once. */
+  static final String CONCURRENCY_PROPERTY = "cordon.service.concurrency";
+
+  /** Each concurrent round needs an instance, whose classes are compiled separately. */
+  private static final Semaphore ROUND_PERMITS = new Semaphore(0, /* fair= */ true);
 
   final long logTimeMs;
   final int objectCount;
@@ -54,6 +61,12 @@ final class Speculation {
     traces = new CallTrace[calls.size()];
   }
 
+  /** Precedes the first speculation, and the replacement of the system properties. */
+  static void enableSpeculation() {
+    ROUND_PERMITS.release(Integer.getInteger(CONCURRENCY_PROPERTY, 1));
+    SpeculationWatchdog.startChecks();
+  }
+
   static void writePreview(Connection connection, Preview preview) throws IOException {
     connection.output.writeLong(preview.logTimeMs());
     connection.output.writeInt(preview.objectCount());
@@ -83,6 +96,7 @@ final class Speculation {
     if (!service.supportsSpeculation()) {
       return;
     }
+    ROUND_PERMITS.acquireUninterruptibly();
     ServiceThread.setTimeMs(logTimeMs);
     try (SpeculationWatchdog watchdog = SpeculationWatchdog.createWatchdog()) {
       for (int index = longCalls.nextClearBit(0);
@@ -96,6 +110,7 @@ final class Speculation {
       }
     } finally {
       ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);
+      ROUND_PERMITS.release();
     }
   }
 

@@ -1,7 +1,5 @@
 package io.cordon.manager.status;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.PendingSplits;
 import io.cordon.protocol.Roster;
@@ -14,6 +12,8 @@ import io.cordon.replica.RequestSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -213,22 +213,32 @@ final class ClusterPage {
     Map<String, List<Integer>> domainsBySite =
         roster.getActiveDomains().stream()
             .filter(domain -> !roster.getDomain(domain).getSite().isEmpty())
-            .collect(Collectors.groupingBy(domain -> roster.getDomain(domain).getSite(), TreeMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(
+                    domain -> roster.getDomain(domain).getSite(),
+                    TreeMap::new,
+                    Collectors.toList()));
     if (!domainsBySite.isEmpty()) {
       html.addSection(
           "Sites",
           List.of("Site", "Domains in the log", "Active hosts", "The log after its loss"),
-          domainsBySite.entrySet().stream().map(site -> createSiteRow(site.getKey(), site.getValue())).toList());
+          domainsBySite.entrySet().stream()
+              .map(site -> createSiteRow(site.getKey(), site.getValue()))
+              .toList());
     }
   }
 
   private List<String> createSiteRow(String site, List<Integer> domains) {
-    long presentCount = domains.stream().filter(domain -> !overview.missingDomains().contains(domain)).count();
-    List<Integer> hosts = domains.stream().flatMap(domain -> roster.getActiveHosts(domain).stream()).toList();
+    long presentCount =
+        domains.stream().filter(domain -> !overview.missingDomains().contains(domain)).count();
+    List<Integer> hosts =
+        domains.stream().flatMap(domain -> roster.getActiveHosts(domain).stream()).toList();
     return List.of(
         site,
         presentCount + " of " + domains.size(),
-        hosts.stream().filter(host -> model.getHostState(host).equals("active")).count() + " of " + hosts.size(),
+        hosts.stream().filter(host -> model.getHostState(host).equals("active")).count()
+            + " of "
+            + hosts.size(),
         presentCount <= model.countToleratedDomains() ? "continues" : "stops");
   }
 

@@ -1,9 +1,5 @@
 package io.cordon.manager.status;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Abuses;
 import io.cordon.protocol.FrozenShards;
@@ -17,7 +13,11 @@ import io.cordon.protocol.proto.PurgatoryEntry;
 import io.cordon.replica.RequestSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The banner and the notices at the top of every page. */
 final class HealthSummary {
@@ -239,10 +239,13 @@ final class HealthSummary {
     if (severeDomains.size() > model.roster.getMaxFaulty()) {
       addFinding(
           Severity.CLUSTER_FAILING,
-          "Domains with a host at which half of them fail: " + model.formatDomains(List.copyOf(severeDomains)) + ".");
+          "Domains with a host at which half of them fail: "
+              + model.formatDomains(List.copyOf(severeDomains))
+              + ".");
     }
     addHostFinding("Hosts that report 5% or more failed attempts: ", failingHosts);
-    addHostFinding("Hosts that report a mean latency above " + SLOW_LATENCY_MS + " ms: ", slowHosts);
+    addHostFinding(
+        "Hosts that report a mean latency above " + SLOW_LATENCY_MS + " ms: ", slowHosts);
   }
 
   private void checkHost() {

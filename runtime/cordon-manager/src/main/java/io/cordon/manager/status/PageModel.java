@@ -1,6 +1,5 @@
 package io.cordon.manager.status;
 
-import org.jspecify.annotations.Nullable;
 import io.cordon.node.ClusterOverview;
 import io.cordon.protocol.Copies;
 import io.cordon.protocol.ObjectSet;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link ClusterOverview} with the names, states and links that all pages derive from it. */
 final class PageModel {

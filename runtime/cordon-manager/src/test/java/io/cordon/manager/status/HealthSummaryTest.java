@@ -1,10 +1,8 @@
 package io.cordon.manager.status;
 
-import io.cordon.replica.proto.HostActivity;
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.node.ActivityReports;
 import io.cordon.node.ClusterOverview;
@@ -15,6 +13,8 @@ import io.cordon.protocol.proto.Parameters;
 import io.cordon.protocol.proto.View;
 import io.cordon.protocol.runtime.DurationHistogram;
 import io.cordon.replica.RequestSummary;
+import io.cordon.replica.proto.HostActivity;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,16 +72,22 @@ class HealthSummaryTest {
     assertThat(renderPage(List.of(), 0)).contains(GREEN_BANNER);
     addReport(3, /* failedCount= */ 60);
     addReport(4, /* failedCount= */ 60);
-    assertThat(renderPage(List.of(), 0)).contains(">Serving. Hosts that report 5% or more failed attempts: d03-h00, d04-h00.");
+    assertThat(renderPage(List.of(), 0))
+        .contains(">Serving. Hosts that report 5% or more failed attempts: d03-h00, d04-h00.");
     addReport(5, /* failedCount= */ 60);
-    assertThat(renderPage(List.of(), 0)).contains("class=\"failed\"", ">Attempts fail throughout the cluster. ");
+    assertThat(renderPage(List.of(), 0))
+        .contains("class=\"failed\"", ">Attempts fail throughout the cluster. ");
   }
 
   @Test
   void eachSiteSaysWhetherTheLogSurvivesItsLoss() {
     clusterBuilder.customizeGenesis(
         genesis ->
-            genesis.getMembershipBuilder().getDomainsBuilderList().subList(0, 2).forEach(domain -> domain.setSite("oslo")));
+            genesis
+                .getMembershipBuilder()
+                .getDomainsBuilderList()
+                .subList(0, 2)
+                .forEach(domain -> domain.setSite("oslo")));
     assertThat(renderPage(List.of(), 0)).contains(">oslo<", ">2 of 2<", ">continues<");
     assertThat(renderPage(List.of(6), 0)).contains(">stops<");
     assertThat(renderPage(List.of(0), 0)).contains(">1 of 2<", ">continues<");
@@ -123,7 +129,13 @@ class HealthSummaryTest {
   }
 
   private void addReport(int host, int failedCount) {
-    reportsByHost.put(host, HostActivity.newBuilder().setAttemptCount(100).setFailedAttemptCount(failedCount).build().toByteString());
+    reportsByHost.put(
+        host,
+        HostActivity.newBuilder()
+            .setAttemptCount(100)
+            .setFailedAttemptCount(failedCount)
+            .build()
+            .toByteString());
   }
 
   private String renderPage(List<Integer> missingDomains, int failedCount) {

@@ -89,7 +89,8 @@ class ReleaseIT {
   void thePrescriptionJarLoadsWithItsRevisionAndRetention() throws IOException {
     Path jar =
         listFiles().stream()
-            .filter(file -> file.getFileName().toString().matches("cordon-prescriptions-[\\d.]+jar"))
+            .filter(
+                file -> file.getFileName().toString().matches("cordon-prescriptions-[\\d.]+jar"))
             .findFirst()
             .orElseThrow();
     Service service = ServiceJar.readJar(jar).getService();
@@ -194,7 +195,8 @@ class ReleaseIT {
   /** Returns the manager's unit. */
   private Path installUnits() throws IOException {
     Path programs = Files.createSymbolicLink(directory.resolve("bin"), installation.resolve("bin"));
-    for (String name : List.of("cordon.service", "cordon-time-sync.service", "cordon-client@.service")) {
+    for (String name :
+        List.of("cordon.service", "cordon-time-sync.service", "cordon-client@.service")) {
       Files.writeString(
           directory.resolve(name),
           Files.readString(installation.resolve("systemd").resolve(name))
