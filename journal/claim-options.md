@@ -25,5 +25,5 @@ The test kit's model has the new rules. `UnknownOutcomeTest` compares it with th
 
 ## Mistakes
 
-- The simulator's read-back used a random client, which a transfer refuses. It now reads as the registrant.
+- The simulator's read-back used a random client, which a transfer refuses. It then reads the history. Reading as the registrant failed in a test that revokes it.
 - The checker took `fill_released: false` as proof that a claim was never approved, which is wrong for a completion.

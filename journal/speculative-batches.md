@@ -68,4 +68,6 @@ included. That is an estimate, which needs a quiet machine. No run had a violati
   peak, and hosts refused requests meanwhile. With one instance, one run of three still failed some.
 - The child took about 13% of all processor time, and the parent's part of the speculation about as much as the built-in service. Most
   requests run twice, because nothing predicts their first key.
+- The first version moved lines of `CallMeter`, `MeteredService`, `InstancePool` and `CallHandler`, whose numbers a replay under containment
+  version 0 can see. `LegacyTraceTest` found that. The new code is now in `ShortCalls`, and the runs above preceded that move.
 - A flight recording does not start in the service process, so it was measured only by thread.

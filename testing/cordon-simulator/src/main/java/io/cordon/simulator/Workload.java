@@ -57,9 +57,6 @@ final class Workload {
   /** By prescription id, the log time at which its retention ends. */
   private final Map<String, Long> deletionTimesMs = new TreeMap<>();
 
-  /** After a transfer, only they and the assigned pharmacy can read a prescription. */
-  private final Map<String, Integer> registrantsById = new TreeMap<>();
-
   private boolean running;
   private long nextRequestId;
   private int certifiedCount;
@@ -178,7 +175,6 @@ final class Workload {
           if (outcome instanceof Outcome.Certified certified) {
             certifiedCount++;
             if (decodeStatus(certified) == Status.REGISTERED) {
-              registrantsById.put(operation.prescriptionId(), request.getRequest().getClient());
               deletionTimesMs.put(
                   operation.prescriptionId(),
                   certified.getResult().getLogTimeMs()
@@ -201,16 +197,18 @@ final class Workload {
 
   void startRead(PrescriptionRequest operation, Consumer<Outcome.Certified> callback) {
     pendingReadCount++;
-    SignedRequest request = signRequest(operation);
-    if (registrantsById.get(operation.prescriptionId()) instanceof Integer registrant) {
-      request = keys.signRequest(request.getRequest().toBuilder().setClient(registrant).build());
-    }
     submitRequest(
-        request,
+        signRequest(operation),
         outcome -> {
           if (outcome instanceof Outcome.Certified certified) {
             pendingReadCount--;
-            callback.accept(certified);
+            if (operation instanceof PrescriptionRequest.Get
+                && decodeStatus(certified) == Status.WRONG_PHARMACY) {
+              // After a transfer, other clients can read only the history.
+              startRead(new PrescriptionRequest.History(operation.prescriptionId(), 0), callback);
+            } else {
+              callback.accept(certified);
+            }
           } else {
             scheduler.scheduleMs(
                 RETRY_DELAY_MS,

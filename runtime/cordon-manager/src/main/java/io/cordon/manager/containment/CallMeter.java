@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import io.cordon.execution.CachingService;
 import io.cordon.execution.RuleSet;
 import io.cordon.execution.ServiceFailures;
-import io.cordon.manager.jdkhooks.ServiceThread;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -66,7 +65,7 @@ public final class CallMeter {
   private boolean usesDepthMargin;
   private boolean usesStepMargin;
   private @Nullable Error firstLimitError;
-  private long startAllocatedBytes;
+  private long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long remainingSteps = MAX_STEPS;
   private int depth;
   private boolean depthExceeded;
@@ -83,7 +82,6 @@ public final class CallMeter {
     this.containmentVersion = containmentVersion;
     this.isFirstAttempt = isFirstAttempt;
     maxAllocatedBytes = MAX_ALLOCATED_BYTES * (ruleSet == RuleSet.CURRENT ? 1 : REPLAY_FACTOR);
-    startAllocatedBytes = containmentVersion < 2 ? THREADS.getCurrentThreadAllocatedBytes() : 0;
     this.classFailures = classFailures;
   }
 
@@ -96,13 +94,11 @@ public final class CallMeter {
       ScopedValue.CallableOp<T, X> call)
       throws X {
     CallMeter meter = new CallMeter(classFailures, containmentVersion, ruleSet, isFirstAttempt);
-    ServiceThread.setMeter(meter);
     try {
       T result = ScopedValue.where(CURRENT, meter).call(call);
       meter.checkLimits();
       return result;
     } finally {
-      ServiceThread.setMeter(null);
       meter.checkNotDiscarded();
       meter.checkHostFailure();
     }
@@ -129,10 +125,6 @@ public final class CallMeter {
     CURRENT.get().remainingSteps = MAX_STEPS * REPLAY_FACTOR;
   }
 
-  static void lowerStepLimit(long stepCount) {
-    CURRENT.get().remainingSteps = stepCount;
-  }
-
   static long addMargin(long limit) {
     return limit + limit / MARGIN_DIVISOR;
   }
@@ -151,13 +143,6 @@ public final class CallMeter {
     if (findCurrentMeter() instanceof CallMeter meter) {
       meter.addSteps(stepCount);
     }
-  }
-
-  private static @Nullable CallMeter findCurrentMeter() {
-    if (ServiceThread.getMeter() instanceof CallMeter meter) {
-      return meter;
-    }
-    return CURRENT.isBound() ? CURRENT.get() : null;
   }
 
   /** Precedes the allocation of a buffer that exceeds the step limit by itself, inside the JDK. */
@@ -188,7 +173,8 @@ public final class CallMeter {
 
   /** Counts a step and a frame, and returns the frame's depth. */
   public static int enterMethod() {
-    if (!(findCurrentMeter() instanceof CallMeter meter)) {
+    CallMeter meter = findCurrentMeter();
+    if (meter == null) {
       return 0;
     }
     if (meter.depth >= MAX_DEPTH) {
@@ -404,5 +390,20 @@ public final class CallMeter {
     ForbiddenCallException(String method) {
       super("a service must not call " + method);
     }
+  }
+
+  // Replays can see the line numbers above (LegacyTraceTest), so later members follow here.
+
+  /** Returns the meter of the current call. */
+  static CallMeter lowerStepLimit(long stepCount) {
+    CURRENT.get().remainingSteps = stepCount;
+    return CURRENT.get();
+  }
+
+  private static @Nullable CallMeter findCurrentMeter() {
+    if (ShortCalls.findMeter() instanceof CallMeter meter) {
+      return meter;
+    }
+    return CURRENT.isBound() ? CURRENT.get() : null;
   }
 }

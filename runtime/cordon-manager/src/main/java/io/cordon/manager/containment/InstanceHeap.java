@@ -17,14 +17,18 @@ final class InstanceHeap {
   /** Calls may hang, so one further instance is admitted after this time without a release. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final long MAX_SMALL_SNAPSHOT_BYTES = 1 << 20;
+
   /** The instances of one pool. */
   static final class Account {
+    final boolean isSmall;
     private final long instanceBytes;
     private int activeCount;
     private long lastProgressNs;
 
-    Account(long instanceBytes) {
-      this.instanceBytes = instanceBytes;
+    Account(long snapshotBytes, long classBytes) {
+      instanceBytes = snapshotBytes + classBytes;
+      isSmall = snapshotBytes <= MAX_SMALL_SNAPSHOT_BYTES;
     }
   }
 

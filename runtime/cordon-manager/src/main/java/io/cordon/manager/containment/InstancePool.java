@@ -20,15 +20,12 @@ final class InstancePool implements InstanceProvider {
   private static final InstanceHeap SHARED_HEAP =
       new InstanceHeap(Runtime.getRuntime().maxMemory() / 2);
 
-  private static final long MAX_SMALL_SNAPSHOT_BYTES = 1 << 20;
-
   private final Supplier<ClassLoader> loaderFactory;
   private final String serviceClassName;
   private final List<String> statefulClassNames;
   private final int containmentVersion;
   private final RuleSet ruleSet;
   private final boolean isStringHashOptimized;
-  private final boolean hasSmallInstances;
   private final InstanceHeap heap;
   private final InstanceHeap.Account account;
 
@@ -60,16 +57,10 @@ final class InstancePool implements InstanceProvider {
     heap = containmentVersion == 0 ? new InstanceHeap(Long.MAX_VALUE) : SHARED_HEAP;
     heap.prepareLoad();
     ServiceInstance first = runInitializers(this::createFirstInstance);
-    hasSmallInstances = first.getSnapshotBytes() <= MAX_SMALL_SNAPSHOT_BYTES;
     // The jar's size stands for the classes of an instance.
-    account = new InstanceHeap.Account(first.getSnapshotBytes() + jarBytes);
+    account = new InstanceHeap.Account(first.getSnapshotBytes(), jarBytes);
     var _ = heap.acquireInstance(account);
     heap.releaseInstance(account, first);
-  }
-
-  @Override
-  public boolean hasSmallInstances() {
-    return hasSmallInstances;
   }
 
   @Override
@@ -135,5 +126,10 @@ final class InstancePool implements InstanceProvider {
           ServiceThread.setStringHashOptimized(isStringHashOptimized);
           return call.call();
         });
+  }
+
+  @Override
+  public boolean hasSmallInstances() {
+    return account.isSmall;
   }
 }

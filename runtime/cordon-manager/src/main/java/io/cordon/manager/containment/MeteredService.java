@@ -7,11 +7,8 @@ import io.cordon.execution.CachingService;
 import io.cordon.execution.CachingService.DiscardedAttemptException;
 import io.cordon.execution.CachingService.LimitExceededException;
 import io.cordon.execution.CachingService.ReplayMode;
-import io.cordon.execution.ExecutionLimits;
 import io.cordon.execution.RuleSet;
-import io.cordon.execution.ServiceFailures;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,21 +17,11 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the instrumented service of a jar under the rules of one containment version. */
 public final class MeteredService {
   /** The JDK whose Unicode data, locale data and algorithms containment version 3 includes. */
   public static final int JDK_FEATURE_RELEASE = 25;
-
-  /**
-   * It is below {@link ExecutionLimits#STEP_BLOCK_SIZE}, so such a call costs its batch nothing.
-   */
-  private static final int MAX_SHORT_CALL_STEPS = ExecutionLimits.STEP_BLOCK_SIZE / 4;
-
-  /** {@code result} is null if the call has thrown. */
-  @SuppressWarnings("ArrayRecordComponent") // Outcomes are never compared.
-  public record ShortCall(byte @Nullable [] result, boolean exceedsLimit) {}
 
   private record SharedInstance(ServiceInstance instance) implements InstanceProvider {
     @Override
@@ -45,7 +32,7 @@ public final class MeteredService {
 
   private final int containmentVersion;
   private final boolean chargesStepsToBatch;
-  private final InstanceProvider instances;
+  final InstanceProvider instances;
 
   /**
    * Instantiates {@code className}.
@@ -135,29 +122,6 @@ public final class MeteredService {
     }
   }
 
-  /** Under the earlier containment versions, a call can observe more than its context. */
-  public boolean supportsSpeculation() {
-    return containmentVersion > 2 && instances.hasSmallInstances();
-  }
-
-  /** Runs {@code execution} with a low step limit. It throws only a failure of this host. */
-  public ShortCall executeShortCall(Function<Service, byte[]> execution) {
-    try {
-      return new ShortCall(
-          callJar(
-              service -> {
-                CallMeter.lowerStepLimit(MAX_SHORT_CALL_STEPS);
-                return execution.apply(service);
-              }),
-          /* exceedsLimit= */ false);
-    } catch (Throwable thrown) {
-      if (ServiceFailures.findLocalFailure(thrown) instanceof Error failure) {
-        throw failure;
-      }
-      return new ShortCall(/* result= */ null, thrown instanceof CallMeter.StepLimitError);
-    }
-  }
-
   private byte[] executeUnderVersion0(
       ServiceContext context, InstanceProvider provider, Function<Service, byte[]> execution) {
     try {
@@ -175,10 +139,6 @@ public final class MeteredService {
 
   public OptionalLong getRetentionMs(Map<String, String> settings) {
     return callJar(service -> service.getRetentionMs(settings));
-  }
-
-  public List<String> getRoles() {
-    return callJar(service -> List.copyOf(service.getRoles()));
   }
 
   public int getRevision() {
@@ -213,7 +173,7 @@ public final class MeteredService {
     }
   }
 
-  private <T> T callJar(Function<Service, T> call) {
+  <T> T callJar(Function<Service, T> call) {
     return callJar(instances, call);
   }
 

@@ -12,12 +12,10 @@ import io.cordon.manager.serviceprocess.Connection.Encoder;
 import io.cordon.protocol.Limits;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** In the service process, answers the calls that one connection makes to one service. */
 final class CallHandler {
@@ -27,9 +25,6 @@ final class CallHandler {
 
   private final Connection connection;
   private final MeteredService service;
-
-  /** The parent can continue it with its next message. */
-  private @Nullable Speculation speculation;
 
   private CallHandler(Connection connection, MeteredService service) {
     this.connection = connection;
@@ -99,19 +94,12 @@ final class CallHandler {
     }
     connection.writeType(MessageType.RETURN);
     result.writeFields();
-    return speculation == null || !speculation.hasLongCalls();
+    return !shortCalls.pollLongCalls();
   }
 
   private Supplier<Encoder> readCall(MessageType type) throws IOException {
-    Speculation previous = speculation;
-    speculation = null;
     return switch (type) {
       case EXECUTE -> readExecution();
-      case SPECULATE -> prepareRound(new Speculation(connection, service));
-      case CONTINUE_SPECULATION -> {
-        requireNonNull(previous).readValues(connection);
-        yield prepareRound(previous);
-      }
       case GET_NAME ->
           () -> {
             String name = requireNonNull(service.getName());
@@ -121,11 +109,6 @@ final class CallHandler {
           () -> {
             int revision = service.getRevision();
             return () -> connection.output.writeInt(revision);
-          };
-      case GET_ROLES ->
-          () -> {
-            List<String> roles = service.getRoles();
-            return () -> connection.writeStrings(roles);
           };
       case GET_RETENTION -> {
         Map<String, String> settings = connection.readSettings();
@@ -144,34 +127,21 @@ final class CallHandler {
           return () -> {};
         };
       }
-      default -> throw new IOException("unexpected message type " + type);
-    };
-  }
-
-  private Supplier<Encoder> prepareRound(Speculation current) {
-    return () -> {
-      current.runRound();
-      speculation = current;
-      return () -> current.writeRound(connection);
+      default -> shortCalls.readCall(type, connection, service);
     };
   }
 
   private Supplier<Encoder> readExecution() throws IOException {
     byte[] payload = connection.readBytes();
     ReplayMode mode = ReplayMode.values()[connection.input.readByte()];
-    InteractiveContext context =
-        new InteractiveContext(connection, service.getContainmentVersion());
+    var context = new InteractiveContext(connection, service.getContainmentVersion());
     return () -> {
       try {
         ServiceThread.setTimeMs(context.getLogTimeMs());
         ServiceThread.setStringHashOptimized(mode.optimizesCallHash());
         byte[] result =
             service.executeRequest(
-                new RemoteContext(context),
-                payload,
-                mode,
-                context::recordSteps,
-                context::prepareRetry);
+                context.getView(), payload, mode, context::recordSteps, context::prepareRetry);
         return () -> connection.writeLimitedBytes(result, Limits.MAX_RESULT_PAYLOAD_BYTES);
       } finally {
         ServiceThread.setTimeMs(ServiceThread.DEFAULT_TIME_MS);
@@ -180,4 +150,7 @@ final class CallHandler {
       }
     };
   }
+
+  // Replays can see the line numbers above (LegacyTraceTest), so later members follow here.
+  private final ShortCallReader shortCalls = new ShortCallReader();
 }

@@ -120,6 +120,11 @@ final class InteractiveContext implements ServiceContext {
     return objectCount;
   }
 
+  /** Returns the context that the jar gets. */
+  ServiceContext getView() {
+    return new RemoteContext(this);
+  }
+
   boolean prepareRetry(RuntimeException firstOutcome) {
     return callParent(
         MessageType.PREPARE_RETRY,

@@ -3,6 +3,7 @@ package io.cordon.manager.serviceprocess;
 import io.cordon.execution.SpeculativeService.Call;
 import io.cordon.execution.SpeculativeService.Preview;
 import io.cordon.manager.containment.MeteredService;
+import io.cordon.manager.containment.ShortCalls;
 import io.cordon.manager.jdkhooks.ServiceThread;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ final class Speculation {
   void runRound() {
     state.startRound();
     repeatedCalls.clear();
-    if (!service.supportsSpeculation()) {
+    if (!ShortCalls.supportsSpeculation(service)) {
       return;
     }
     ROUND_PERMITS.acquireUninterruptibly();
@@ -132,8 +133,9 @@ final class Speculation {
   private SpeculativeContext runCall(int index, SpeculationWatchdog watchdog) {
     Call call = calls.get(index);
     SpeculativeContext context = new SpeculativeContext(this, state, call);
-    MeteredService.ShortCall outcome =
-        service.executeShortCall(
+    ShortCalls.Outcome outcome =
+        ShortCalls.executeCall(
+            service,
             jar -> {
               watchdog.startCall();
               try {
