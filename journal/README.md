@@ -30,6 +30,8 @@ Each entry records one decision or check, with its options and measurements as t
 - [Mass replacement with learners](mass-replacement.md)
 - [Placement of shards, and repair by need](repair-by-need.md)
 - [Substitution before sanctions](substitution.md)
+- [Lateness only substitutes](lateness-only-substitutes.md)
+- [A returning holder replays](returning-holders.md)
 - [Simulator failures after shards and substitutions](simulator-after-shards.md)
 - [Balancing by load](balancing.md)
 - [Block-signed checkpoint reports](block-signed-reports.md)

@@ -41,6 +41,8 @@ times the even capacity, so listed shards leave none, and a member evicts a lear
 
 Members' complaints about proofs no longer raise a shard to 2f + 2 copies. An overload or a lost site causes the same
 complaints, and the rule then filled 28 of 30 remaining domains. Hostile members could also cause them. The price: below
-2f + 2 copies, learners that sign nothing keep a shard on proofs. `StallingLearnerTest` records that as an expected failure.
+2f + 2 copies, learners that sign nothing keep a shard on proofs. 
+The rule was later restored below 2f + 2 copies, where it needs a majority of the members. A further condition, that f + 2 holders
+report in time, changed nothing: lagging learners get such a shard further copies anyway.
 
 The rule for an overdue transfer stays below f + 2 copies, because nothing settles there and the transfer may be feigned.

@@ -8,8 +8,6 @@ A complete learner that cannot be promoted at once is also asked for a join. Tha
 
 **Fix.** A learner within its backoff comes last, under the rule for lagging learners. That rule also applies once a join is overdue.
 
-**What remains.** A lagging learner still passes no better-ranked candidate that started with it and stalls, until that one expires. If it is the only spare, P4's 30 s are missed. The rule against false claims to be complete causes that, and is older than substitution.
-
-One random sequence also missed P4 while the only spare and two members were all 3 s behind the order. The likely cause is that such a learner does not count as lagging, but is too far behind to send the requested join. Promoting every complete learner whose join is overdue should end that, and has not been tried.
+**Two further cases.** A lagging learner passed no better-ranked candidate that started with it and stalled, until that one expired. It now does from the vacancy's fourth attempt. And the only spare could be too far behind for the requested join without counting as lagging, if members were as slow. Every complete learner that has sent no join by the end of its attempt is now promoted. Promoting also those that had sent one let hostile candidates pass reserved vacancies (`ReservedVacanciesTest`).
 
 **Test.** `SubstitutionTest.aLaggingLearnerWithinItsBackoffReplacesAMissingMemberIfNoOtherIsLeft` and `aLearnerThatLagsTooMuchForTheRequestedJoinReplacesAMissingMemberAfterOneAttempt`.

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One shard with 7 members and 21 learners in 40 domains. */
 class SubstitutionTest {
@@ -137,6 +139,40 @@ class SubstitutionTest {
     assertThat(driver.getPurgatoryHosts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"13, false", "14, true"})
+  void lateMembersEnterPurgatoryOnlyIfACorrectDomainHasVerifiedALie(int count, boolean convicted) {
+    long complaint = Complaint.createAboutContradiction(member.getReplicaId()).encodeComplaint();
+    IntStream.range(0, count)
+        .forEach(domain -> driver.getPayload(domain).addComplaintReplicaIds(complaint));
+    driver.addComplaints(member, 40);
+    driver.runFor(300);
+
+    assertThat(isMember(member)).isFalse();
+    assertThat(driver.getPurgatoryHosts().contains(member.getHost())).isEqualTo(convicted);
+  }
+
+  @Test
+  void aFeignedTransferOfABetterRankPreventsSubstitutionsOnlyForTwentySeconds() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(13, 1).setObjects(1, 7));
+    Member feigning = getGroup().getCandidates(0);
+    driver.stallingDomains.add(feigning.getDomain());
+    driver.orderBatch(0);
+    for (int second = 0; second < 21; second++) {
+      driver
+          .getPayload(feigning.getDomain())
+          .addJoinsBuilder()
+          .setReplicaId(feigning.getReplicaId());
+      driver.runFor(1_000);
+    }
+    assertThat(Views.countCompleteCopies(getGroup())).isEqualTo(10);
+
+    complainAboutBlocking(driver.getMembers(0).getFirst(), 13);
+    driver.applyCommit();
+
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_SUBSTITUTED);
+  }
+
   @Test
   void aDomainWhoseBlocksAreTwoSecondsLateKeepsItsMember() {
     driver.roundLags.put(member.getDomain(), 20L);
@@ -232,6 +268,46 @@ class SubstitutionTest {
     runLoad(6);
 
     assertThat(isMember(slow)).isTrue();
+  }
+
+  @Test
+  void aSpareAsSlowAsTheMembersReplacesAMissingOneAfterOneAttempt() {
+    driver = LogDriver.startGroupWithLearners(6, 1, 5, 1);
+    Member spare = getGroup().getCandidates(0);
+    Member convicted = driver.getMembers(0).get(1);
+    driver.joinFilter = learner -> learner.getHost() != convicted.getHost();
+    driver.replicaLagMs = _ -> 500;
+    driver
+        .getPayload(spare.getDomain())
+        .addHostReportsBuilder()
+        .setHost(spare.getHost())
+        .setUnresponsive(true);
+    driver.getPayload(convicted.getDomain()).addResignedReplicaIds(convicted.getReplicaId());
+    driver.applyCommit();
+    assertThat(driver.getMembers(0)).hasSize(4);
+
+    runLoad(6);
+
+    assertThat(isMember(spare)).isTrue();
+  }
+
+  @Test
+  void aLaggingSparePassesAStalledBetterRankWithinThirtySeconds() {
+    driver = new LogDriver(TestCluster.newBuilder().setDomains(7, 1).setObjects(1, 5));
+    Member stalled = getGroup().getCandidates(0);
+    Member spare = getGroup().getCandidates(1);
+    Member convicted = driver.getMembers(0).getLast();
+    driver.stallingDomains.add(stalled.getDomain());
+    runLoad(3);
+    driver.joinFilter = learner -> learner.getHost() != convicted.getHost();
+    driver.replicaLagMs = replica -> replica.getHost() == spare.getHost() ? 3_000 : 0;
+    runLoad(5);
+    driver.getPayload(convicted.getDomain()).addResignedReplicaIds(convicted.getReplicaId());
+
+    runLoad(15);
+    assertThat(isMember(spare)).isFalse();
+    runLoad(10);
+    assertThat(isMember(spare)).isTrue();
   }
 
   private void runLoad(int secondCount) {

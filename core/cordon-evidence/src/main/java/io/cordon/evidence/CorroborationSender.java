@@ -154,7 +154,7 @@ final class CorroborationSender {
         if (claim.hasDisputedMember()) {
           long replicaId = claim.getDisputedMember().getReplicaId();
           payload.addComplaintReplicaIds(
-              new Complaint(replicaId, /* slow= */ false).encodeComplaint());
+              Complaint.createAboutContradiction(replicaId).encodeComplaint());
         } else {
           payload.addCorroborations(claim);
         }

@@ -21,11 +21,23 @@ public record Complaint(long replicaId, boolean slow) {
     return new Complaint(replicaId | BLOCKING_FLAG, /* slow= */ false);
   }
 
-  public boolean isAboutBlocking() {
-    return (replicaId & BLOCKING_FLAG) != 0;
+  /**
+   * Returns the element by which a domain says that it has verified the member's signature of a
+   * wrong order, which a restart keeps from being evidence. It requires protocol version 6.
+   */
+  public static Complaint createAboutContradiction(long replicaId) {
+    return new Complaint(replicaId | BLOCKING_FLAG, /* slow= */ true);
   }
 
-  /** Returns the id that a complaint {@link #isAboutBlocking about blocking} names. */
+  public boolean isAboutBlocking() {
+    return (replicaId & BLOCKING_FLAG) != 0 && !slow;
+  }
+
+  public boolean isAboutContradiction() {
+    return (replicaId & BLOCKING_FLAG) != 0 && slow;
+  }
+
+  /** Returns the id that a complaint about blocking or a contradiction names. */
   public long getBlockingReplicaId() {
     return replicaId & ~BLOCKING_FLAG;
   }

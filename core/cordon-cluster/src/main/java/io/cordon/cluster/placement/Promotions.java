@@ -102,7 +102,8 @@ final class Promotions {
   private void promoteLearners(GroupState group, List<Integer> ranking) {
     List<CandidateRecord.Builder> lagging = new ArrayList<>();
     List<CandidateRecord.Builder> waiting = new ArrayList<>();
-    for (CandidateRecord.Builder learner : listPromotableLearners(group, ranking)) {
+    long minPlacedMs = isVacancyOverdue(group) ? Long.MAX_VALUE : Long.MIN_VALUE;
+    for (CandidateRecord.Builder learner : listPromotableLearners(group, ranking, minPlacedMs)) {
       if (isWaiting(group, learner)) {
         waiting.add(learner);
       } else if (isLagging(learner)) {
@@ -148,7 +149,8 @@ final class Promotions {
   List<CandidateRecord.Builder> listSubstitutes(GroupState group) {
     List<Removal> removals = state.changes.viewChanges.getOrDefault(group.shard, List.of());
     long nowMs = state.getActiveMs();
-    return listPromotableLearners(group, Penalties.rankDomains(state, group)).stream()
+    long minPlacedMs = nowMs - RESERVED_ATTEMPT_COUNT * state.timeouts.attemptMs;
+    return listPromotableLearners(group, Penalties.rankDomains(state, group), minPlacedMs).stream()
         .filter(
             learner -> !ReturnBackoffs.isSuspended(state, group, learner.getMember().getDomain()))
         .filter(learner -> group.findMemberInDomain(learner.getMember().getDomain()) == null)
@@ -168,16 +170,18 @@ final class Promotions {
         .toList();
   }
 
+  /** No learner waits for a transfer that started before {@code minPlacedMs}: it may be feigned. */
   private List<CandidateRecord.Builder> listPromotableLearners(
-      GroupState group, List<Integer> ranking) {
+      GroupState group, List<Integer> ranking, long minPlacedMs) {
     List<CandidateRecord.Builder> filling = new ArrayList<>();
     List<CandidateRecord.Builder> learners = new ArrayList<>();
     for (CandidateRecord.Builder learner : listByRank(group, ranking)) {
       if (!Candidates.isComplete(learner)) {
-        filling.add(learner);
+        if (learner.getPlacedMs() >= minPlacedMs) {
+          filling.add(learner);
+        }
       } else if (isPromotable(group, learner)
-          && (isVacancyOverdue(group)
-              || filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better)))) {
+          && filling.stream().noneMatch(better -> mayHaveOvertaken(learner, better))) {
         learners.add(learner);
       }
     }

@@ -26,6 +26,9 @@ public final class MemberState {
   /** The domains whose latest complaint says that the member is only slow. */
   public final BitSet slowComplaints;
 
+  /** The domains that have verified its signature of a wrong order. */
+  public final BitSet contradictions;
+
   public ComplaintLevel complaintLevel;
 
   /** The domains that have found the member to block its group. They count until blockingEndMs. */
@@ -68,6 +71,7 @@ public final class MemberState {
     previousComplaints = BitSet.valueOf(record.getPreviousComplaints().asReadOnlyByteBuffer());
     slowComplaints = BitSet.valueOf(record.getSlowComplaints().asReadOnlyByteBuffer());
     blockingComplaints = BitSet.valueOf(record.getBlockingComplaints().asReadOnlyByteBuffer());
+    contradictions = BitSet.valueOf(record.getContradictions().asReadOnlyByteBuffer());
     blockingEndMs = record.getBlockingEndMs();
     blocking = record.getBlocking();
     uncappedLevel = ComplaintLevel.values()[record.getUncappedLevel()];
@@ -88,6 +92,7 @@ public final class MemberState {
         .setPreviousComplaints(ByteString.copyFrom(previousComplaints.toByteArray()))
         .setSlowComplaints(ByteString.copyFrom(slowComplaints.toByteArray()))
         .setBlockingComplaints(ByteString.copyFrom(blockingComplaints.toByteArray()))
+        .setContradictions(ByteString.copyFrom(contradictions.toByteArray()))
         .setBlockingEndMs(blockingEndMs)
         .setBlocking(blocking)
         .setUncappedLevel(uncappedLevel.ordinal())

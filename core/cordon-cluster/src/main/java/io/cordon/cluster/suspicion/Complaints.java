@@ -47,6 +47,10 @@ public final class Complaints {
       applyBlockingComplaint(domain, complaint.getBlockingReplicaId());
       return;
     }
+    if (complaint.isAboutContradiction()) {
+      applyContradiction(domain, complaint.getBlockingReplicaId());
+      return;
+    }
     long replicaId = complaint.replicaId();
     if (!(state.findGroupOfReplica(replicaId) instanceof GroupState group)) {
       return;
@@ -77,6 +81,15 @@ public final class Complaints {
         complaintCount > state.roster.getMaxFaulty() && 2 * complaintCount > countHeardDomains();
     state.changes.placementRequired |= blocking && !member.blocking;
     member.blocking = blocking;
+  }
+
+  private void applyContradiction(int domain, long replicaId) {
+    if (state.isEnabled(ProtocolFeature.SUBSTITUTION)
+        && state.findGroupOfReplica(replicaId) instanceof GroupState group
+        && group.findMember(replicaId) instanceof MemberState member) {
+      member.contradictions.set(domain);
+      applyComplaint(domain, replicaId);
+    }
   }
 
   private int countHeardDomains() {
@@ -261,7 +274,10 @@ public final class Complaints {
           && !level.isAtLeast(ComplaintLevel.DISPLACE)) {
         level = ComplaintLevel.DISPLACE;
       }
-      member.uncappedLevel = onlySubstitutes ? level : ComplaintLevel.NONE;
+      // No load explains a signature that a correct domain has found wrong.
+      boolean hasLied =
+          state.roster.countActiveDomains(member.contradictions) > state.roster.getMaxFaulty();
+      member.uncappedLevel = onlySubstitutes && !hasLied ? level : ComplaintLevel.NONE;
       if (member.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE)) {
         boolean needsVacancy =
             state.hosts.get(member.host).hasPurgatory()
