@@ -18,6 +18,7 @@ import io.cordon.pages.PageDirectory;
 import io.cordon.prescriptions.PrescriptionService;
 import io.cordon.protocol.ClusterIdentity;
 import io.cordon.protocol.InvalidMessageException;
+import io.cordon.storage.PageCache;
 import io.cordon.storage.StateDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
 /**
@@ -57,38 +59,45 @@ public final class CopyTrial {
   private static final int SEED = Integer.getInteger("seed", 1);
 
   private static final long GROUP_CACHE_BYTES = Long.getLong("group.cache.mib", 115) << 20;
-  private static final long ROUND_MS = 50;
-  private static final int ROUND_REQUESTS = (int) (REQUESTS_PER_S * ROUND_MS / 1_000);
+  private static final int ROUND_MS = Integer.getInteger("round.ms", 50);
+  private static final int ROUND_REQUESTS = REQUESTS_PER_S * ROUND_MS / 1_000;
   private static final int AGING_ROUNDS_PER_SYNC = 20;
   private static final long COMPACTION_PAUSE_NS = 200_000_000;
+
+  /**
+   * Imitates states beyond memory: the page files leave the kernel's cache this often, or never.
+   */
+  private static final int EVICTION_ROUNDS = Integer.getInteger("evict.s", 0) * 1_000 / ROUND_MS;
 
   /** For profiling. The report then ends with "unchecked". */
   private static final boolean SKIPS_CHECKS = Boolean.getBoolean("unchecked");
 
   /** One line of the file {@code runs}, from which the model repeats the directory's history. */
-  private record Run(int seed, int roundRequestCount, int roundCount) {
+  private record Run(int seed, int roundRequestCount, int roundCount, int roundMs) {
     static Run parseRun(String line) {
-      int[] fields = Arrays.stream(line.split(" ", 3)).mapToInt(Integer::parseInt).toArray();
-      return new Run(fields[0], fields[1], fields[2]);
+      int[] fields = Arrays.stream(line.split(" ", 4)).mapToInt(Integer::parseInt).toArray();
+      return new Run(fields[0], fields[1], fields[2], fields[3]);
     }
 
     String formatRun() {
-      return seed + " " + roundRequestCount + " " + roundCount;
+      return seed + " " + roundRequestCount + " " + roundCount + " " + roundMs;
     }
 
     /** The first round is 1. */
     long getLogTimeMs(int round) {
-      return CopyWorkload.PRELOAD_TIME_MS + seed * 86_400_000L + round * ROUND_MS;
+      return CopyWorkload.PRELOAD_TIME_MS + seed * 86_400_000L + (long) round * roundMs;
     }
   }
 
   private final Service service = new PrescriptionService().findRevision(REVISION).orElseThrow();
   private final CopyWorkload workload =
       new CopyWorkload(SHARD_COUNT, OBJECTS_PER_SHARD, PRESCRIPTION_COUNT, SEED);
+  private final Path pagesDirectory;
   private final PageDirectory pages;
   private volatile long peakFileBytes;
 
   private CopyTrial(Path directory) {
+    pagesDirectory = directory;
     pages = new PageDirectory(new StateDirectories(directory), GROUP_CACHE_BYTES);
   }
 
@@ -141,7 +150,7 @@ public final class CopyTrial {
     CollectionStarter.startTrigger();
     int agingRoundCount = AGING_REQUEST_COUNT / ROUND_REQUESTS;
     Run run =
-        new Run(SEED, ROUND_REQUESTS, agingRoundCount + (int) (MEASURED_S * 1_000 / ROUND_MS));
+        new Run(SEED, ROUND_REQUESTS, agingRoundCount + MEASURED_S * 1_000 / ROUND_MS, ROUND_MS);
     double startDiskRatio = (double) pages.getFileBytes() / host.getStateBytes();
     Thread compactor = Thread.ofPlatform().name("compaction").start(this::compactStores);
     for (int round = 1; round <= agingRoundCount; round++) {
@@ -186,9 +195,12 @@ public final class CopyTrial {
     TrialMeter meter = new TrialMeter();
     long dueNs = System.nanoTime();
     for (int index = 0; index < rounds.size(); index++) {
+      if (EVICTION_ROUNDS > 0 && index % EVICTION_ROUNDS == 0) {
+        Thread.ofPlatform().name(TrialMeter.EVICTION_THREAD).start(this::evictFiles);
+      }
       host.runRound(rounds.get(index), run.getLogTimeMs(firstRound + index), /* syncsLog= */ true);
       roundMs.addValue((System.nanoTime() - dueNs) / 1e6);
-      dueNs += ROUND_MS * 1_000_000;
+      dueNs += ROUND_MS * 1_000_000L;
       LockSupport.parkNanos(dueNs - System.nanoTime());
     }
     host.waitForVersions();
@@ -223,6 +235,14 @@ public final class CopyTrial {
     checkInvariant(answers.isAtEnd(), "the host gave more answers than the model");
     return "correct_answers=%d scrubbed_bytes=%d"
         .formatted(run.roundCount * run.roundRequestCount, scrubbedBytes);
+  }
+
+  private void evictFiles() {
+    try (Stream<Path> paths = Files.walk(pagesDirectory)) {
+      paths.forEach(path -> PageCache.evictPages(path, path.toFile().length()));
+    } catch (IOException | UncheckedIOException _) {
+      // A commit has deleted a file during the listing.
+    }
   }
 
   private void compactStores() {

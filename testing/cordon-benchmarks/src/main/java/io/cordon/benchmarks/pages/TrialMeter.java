@@ -11,6 +11,9 @@ import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
 /** What the measured rounds of a {@link CopyTrial} cost. It needs Linux's /proc. */
 final class TrialMeter {
+  /** Its time is not counted. */
+  static final String EVICTION_THREAD = "eviction";
+
   private final Map<String, Long> startCpuNsByThread = readCpuNsByThread();
   private final long startWrittenBytes = readProcessCounter("io", "wchar");
   private final long startReadCount = readProcessCounter("io", "syscr");
@@ -28,7 +31,13 @@ final class TrialMeter {
                     name,
                     (cpuNs - startCpuNsByThread.getOrDefault(name, 0L)) / 1e3 / requestCount));
     costsUs.put("compaction", compactionUs);
-    costsUs.keySet().removeIf(name -> name.contains("Compiler") || name.equals("Attach Listener"));
+    costsUs
+        .keySet()
+        .removeIf(
+            name ->
+                name.contains("Compiler")
+                    || name.equals("Attach Listener")
+                    || name.equals(EVICTION_THREAD));
     double totalUs = costsUs.values().stream().mapToDouble(costUs -> costUs).sum();
     costsUs.values().removeIf(costUs -> costUs < 0.1);
     costsUs.replaceAll((_, costUs) -> Math.rint(10 * costUs) / 10);
