@@ -23,7 +23,7 @@ public final class StoredStates {
   private final AtomicLong failedReadCount = new AtomicLong();
 
   /** A moving average of this copy's share of the records that the host writes. */
-  private double writeShare;
+  private volatile double writeShare;
 
   private long lastHostWrittenCount;
   private volatile boolean hot;
@@ -41,9 +41,7 @@ public final class StoredStates {
   public ObjectState openState(ByteString root) {
     TrieNode rootNode =
         ObjectState.EMPTY.hasRoot(root) ? Page.EMPTY : readNode(NodePosition.ROOT, root);
-    if (cache.isHot(rootNode.byteCount, /* writeShare= */ 0)) {
-      hot = true;
-    }
+    hot = cache.isHot(rootNode.byteCount, writeShare);
     return new ObjectState(rootNode, reader);
   }
 
@@ -189,7 +187,7 @@ public final class StoredStates {
     long hostWrittenCount = cache.addWrittenCount(writtenCount);
     double share = (double) writtenCount / Math.max(1, hostWrittenCount - lastHostWrittenCount);
     lastHostWrittenCount = hostWrittenCount;
-    writeShare += WRITE_SHARE_WEIGHT * (share - writeShare);
+    writeShare = writeShare + WRITE_SHARE_WEIGHT * (share - writeShare);
     boolean wasHot = hot;
     hot = cache.isHot(root.byteCount, wasHot ? 2 * writeShare : writeShare);
     if (wasHot && !hot) {
