@@ -62,6 +62,13 @@ The last three pairs give 70%, 111% and 87%, so **the target of 80% in each of t
 Relative to the load's time, a request costs 6.6 to 6.9 as a jar and 5.2 to 5.5 built in, which would be about 82% with the load
 included. That is an estimate, which needs a quiet machine. No run had a violation.
 
+## Faults
+
+Seven managers ran the jar on four cores, at 400 requests/s with `--options-percent 20 --undo-percent 3`. One domain was killed and
+restarted with an empty disk, and another ran `wrong-reply` and was excluded. There was no violation and no undecided check, and
+none of the 11,619 requests from the first fault on failed. **131 failed in the 6 s before it,** while all 14 JVMs were cold; the
+built-in service was not run for comparison. That was one run, by the model that wrote the code.
+
 ## What remains
 
 - Each class loader's code is compiled separately. With three or four instances in each child, the jar needed 27 s to reach its
