@@ -32,6 +32,9 @@ public final class FloodMonitor {
   /** A backlog gains one offence a second on the quota's rate. */
   private static final int OFFENCES_PER_BACKLOG = 2;
 
+  /** A throttled domain's messages are read slowly, so the fourth such message must suffice. */
+  private static final int OFFENCES_PER_FORBIDDEN_MESSAGE = 4;
+
   private static final class Penalty {
     int count;
     long durationMs;
@@ -94,7 +97,7 @@ public final class FloodMonitor {
         channel == Channel.CONSENSUS
             || (channel == Channel.CATCH_UP && !roster.get().isStandby(context.host()));
     if (needsStandby && !roster.get().isStandby(host)) {
-      recordOffence(roster.get().getDomainOf(host));
+      recordOffences(roster.get().getDomainOf(host), OFFENCES_PER_FORBIDDEN_MESSAGE);
     }
   }
 
@@ -119,18 +122,16 @@ public final class FloodMonitor {
     for (int domain : roster.get().getActiveDomains()) {
       // A backlog under a restriction does not count, or it could renew itself.
       if (!isRestricted(domain) && environment.getNetwork().hasExcessBacklog(domain)) {
-        for (int count = 0; count < OFFENCES_PER_BACKLOG; count++) {
-          recordOffence(domain);
-        }
+        recordOffences(domain, OFFENCES_PER_BACKLOG);
       }
     }
   }
 
-  private void recordOffence(int domain) {
+  private void recordOffences(int domain, int offenceCount) {
     long nowMs = environment.getMonotonicTimeMs();
     if (domain == context.domain()
         || !isStateCurrent.getAsBoolean()
-        || offences.tryAcquire(domain, 1, nowMs)) {
+        || offences.tryAcquire(domain, offenceCount, nowMs)) {
       return;
     }
     Penalty penalty = penaltiesByDomain.computeIfAbsent(domain, _ -> new Penalty());

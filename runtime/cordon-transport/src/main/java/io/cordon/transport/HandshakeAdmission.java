@@ -59,6 +59,9 @@ final class HandshakeAdmission {
     Roster roster = priorities.getRoster();
     List<Integer> hosts = priorities.listHostsAt(address);
     if (hosts.isEmpty()) {
+      if (priorities.findExcludedHostAt(address).orElse(null) instanceof Integer host) {
+        return tryAdmitStranger(roster, host);
+      }
       return createPermit(
           TrafficClass.CLIENT_HANDSHAKES, priorities.assignAddressGroup(address), () -> {});
     }
@@ -93,7 +96,7 @@ final class HandshakeAdmission {
     int domain = roster.getDomainOf(host);
     int hostCount = Math.max(MAX_SECONDS_FOR_ALL_HOSTS, roster.getActiveHosts(domain).size());
     long tokenCount =
-        scheduler.isRestricted(domain)
+        scheduler.isRestricted(domain) || !roster.isActiveDomain(domain)
             ? RESTRICTED_COST_FACTOR * TOKENS_PER_CONNECTION
             : TOKENS_PER_CONNECTION * MAX_SECONDS_FOR_ALL_HOSTS / hostCount;
     strangerQuota.chargeTokens(roster, host, tokenCount - TOKENS_PER_CONNECTION, nowMs);

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -68,6 +69,14 @@ final class InboundPriorities {
     return hostsByAddress.getOrDefault(address, Set.of()).stream()
         .filter(roster::isActiveHost)
         .toList();
+  }
+
+  /** Returns a host of an excluded domain that is known to have {@code address}. */
+  Optional<Integer> findExcludedHostAt(InetAddress address) {
+    return hostsByAddress.getOrDefault(address, Set.of()).stream()
+        .filter(host -> roster.isKnownHost(host) && !roster.getHost(host).getRemoved())
+        .filter(host -> roster.getDomain(roster.getDomainOf(host)).hasExclusion())
+        .findFirst();
   }
 
   long assignAddressGroup(InetAddress address) {

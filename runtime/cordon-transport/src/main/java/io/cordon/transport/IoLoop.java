@@ -3,8 +3,10 @@ package io.cordon.transport;
 import io.cordon.protocol.runtime.HostScheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -37,6 +39,7 @@ public final class IoLoop implements AutoCloseable {
 
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
   private static final int MAX_SOCKET_READS_PER_ITERATION = 4;
+  private static final int MAX_ACCEPTS_PER_ITERATION = 64;
   private static final long DEFERRED_TIME_SLICE_NS = 1_000_000;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -166,8 +169,15 @@ public final class IoLoop implements AutoCloseable {
   }
 
   ServerBootstrap createServerBootstrap() {
+    // Netty's epoll transport otherwise accepts one socket an iteration. A busy loop has few
+    // iterations, so a flood's dials would fill the kernel's queue, in which all others wait too.
     return new ServerBootstrap()
         .group(executor)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
         .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class);
   }
 

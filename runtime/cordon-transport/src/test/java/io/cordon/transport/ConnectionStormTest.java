@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,6 +87,27 @@ class ConnectionStormTest implements Dialer.Callback {
 
     assertThat(takeNext(client.inbox)).isEqualTo(MESSAGE);
     assertThat(host.getMetric("rejected_connections")).isZero();
+  }
+
+  @Test
+  void aBusyLoopAcceptsManySocketsInEachIteration() throws Exception {
+    host.pauseLoop();
+    openSockets("127.201.1.1", PendingSockets.MAX_STARTED_PER_ADDRESS + 1);
+    CompletableFuture<Integer> iterationCount = new CompletableFuture<>();
+    host.loop.execute(() -> countIterationsUntilASocketWaits(0, iterationCount));
+
+    host.resumeLoop();
+
+    assertThat(iterationCount.get(TestNetwork.TIMEOUT_SECONDS, TimeUnit.SECONDS)).isLessThan(10);
+  }
+
+  private void countIterationsUntilASocketWaits(int count, CompletableFuture<Integer> result) {
+    if (host.readMetric("waiting_handshakes") > 0) {
+      result.complete(count);
+    } else {
+      host.loop.executeAfterIteration(
+          () -> host.loop.execute(() -> countIterationsUntilASocketWaits(count + 1, result)));
+    }
   }
 
   @Override

@@ -6,7 +6,9 @@ import static io.cordon.transport.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cordon.protocol.proto.Exclusion;
 import io.cordon.protocol.proto.Host;
+import io.cordon.protocol.proto.Membership;
 import io.cordon.protocol.runtime.Channel;
 import io.cordon.transport.TestNetwork.TestClient;
 import io.cordon.transport.TestNetwork.TestHost;
@@ -126,6 +128,17 @@ class StrangersTest {
     assertThat(receiver.getMetric("failed_dials")).isZero();
   }
 
+  @Test
+  void anExcludedDomainHasTheQuotaOfARestrictedOne() throws Exception {
+    Membership.Builder membership = network.cluster.getRoster().getMembership().toBuilder();
+    membership.getDomainsBuilder(1).setExclusion(Exclusion.getDefaultInstance());
+    receiver.runOnLoop(() -> receiver.transport.setMembership(membership.build()));
+
+    openSocketsFromHostFive();
+
+    waitUntil(() -> receiver.getMetric("waiting_handshakes") == 49);
+  }
+
   private static void sendMessages(TestHost sender, Channel channel) {
     sender.runOnLoop(
         () -> IntStream.range(0, 5_000).forEach(_ -> sender.transport.send(0, channel, MESSAGE)));
@@ -134,11 +147,15 @@ class StrangersTest {
   /** Opens 50 sockets from host 5, of which the first takes the quota for 16 s. */
   private void exhaustRestrictedDomain() throws Exception {
     receiver.runOnLoop(() -> receiver.transport.setRestricted(1, true));
+    openSocketsFromHostFive();
+    waitUntil(() -> receiver.getMetric("waiting_handshakes") == 49);
+  }
+
+  private void openSocketsFromHostFive() throws IOException {
     Host endpoint = network.getEndpoint(0);
     InetAddress source = InetAddress.getByName(network.getEndpoint(5).getAddress());
     for (int count = 0; count < 50; count++) {
       network.addResource(new Socket(endpoint.getAddress(), endpoint.getPort(), source, 0));
     }
-    waitUntil(() -> receiver.getMetric("waiting_handshakes") == 49);
   }
 }

@@ -141,10 +141,12 @@ final class TestNetwork implements AutoCloseable {
     }
 
     long getMetric(String name) {
-      return CompletableFuture.supplyAsync(
-              metrics.getOrDefault("transport_" + name, metrics.get(name))::getAsLong,
-              loop.getExecutor())
-          .join();
+      return CompletableFuture.supplyAsync(() -> readMetric(name), loop.getExecutor()).join();
+    }
+
+    /** The caller is on the loop. */
+    long readMetric(String name) {
+      return metrics.getOrDefault("transport_" + name, metrics.get(name)).getAsLong();
     }
 
     void pauseLoop() {
