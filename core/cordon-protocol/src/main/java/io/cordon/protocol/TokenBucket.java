@@ -39,6 +39,12 @@ public final class TokenBucket {
     return milliTokens >= tokenCount * MS_PER_SECOND;
   }
 
+  /** Empties the bucket. A debt remains. */
+  public void discardTokens(long nowMs) {
+    hasTokens(0, nowMs);
+    milliTokens = Math.min(0, milliTokens);
+  }
+
   /** Takes tokens for a cost that is known only afterwards. The balance can become negative. */
   public void chargeTokens(long tokenCount) {
     milliTokens -= tokenCount * MS_PER_SECOND;

@@ -142,12 +142,19 @@ public final class HostScheduler {
   }
 
   /**
-   * In the classes that are open to all hosts, a restricted domain gets a fraction of its allowance
-   * and no part of the excess.
+   * In the classes that are open to all hosts, a restricted domain loses what it has saved, and
+   * gets a fraction of its allowance and no part of the excess.
    */
   public void setRestricted(int domain, boolean restricted) {
     if (restricted) {
       restrictedDomains.add((long) domain);
+      for (Level level : levels) {
+        if (level.queuesBySource.get((long) domain) instanceof SourceQueue queue
+            && queue.isRestricted()
+            && queue.allowance != null) {
+          queue.allowance.discardTokens(driver.getMonotonicTimeMs());
+        }
+      }
     } else {
       restrictedDomains.remove((long) domain);
     }

@@ -116,6 +116,19 @@ final class HostSchedulerTest {
   }
 
   @Test
+  void aRestrictionDiscardsTheSavedBurst() {
+    scheduler.submitTask(TrafficClass.PROBES, 1, () -> {});
+    loop.runForMs(1_000);
+
+    scheduler.setRestricted(1, true);
+    Sender flooder = new Sender(TrafficClass.PROBES, 1, 1_000, 1);
+    loop.runForMs(1_000);
+
+    // A quarter of 1.5% of the core, in place of a burst of 250 ms.
+    assertThat(flooder.usedUs).isBetween(3_000L, 5_000L);
+  }
+
+  @Test
   void aRestrictionSparesTheClassesOfBlocksAndGroups() {
     scheduler.setRestricted(1, true);
     Sender validator = new Sender(TrafficClass.BLOCKS, 1, 500, 3);
