@@ -33,6 +33,8 @@ Real managers with one host in each domain gained less, because all their traffi
 | 7 domains, rounds of 65 ms | 1.52, 1.40, 1.44; 1.44, 1.41, 1.40 | 239, 241, 248; 247, 247, 243 |
 | 10 domains that saturate their cores, rounds of about 38 ms | 1.25; 1.25, 1.26 | 279; 342, 327, and 308 in an earlier run before the change |
 
+On 400 machines, a validator received 4.26 TCP segments for each message before and 4.05 after, the tunnel's included. That is one trial each, with other changes between them.
+
 Only control connections use it. A client's connection can have many small packets in flight, and could wait for its congestion window.
 
 ## System calls

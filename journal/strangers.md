@@ -13,11 +13,11 @@ Under `mixed` from 13 domains at d5710d06, on 400 one-core machines, the median 
 | Charged to unsolicited messages, probes and the excess | 0 | 10.3 | 4.6 | 0 | 8.9 | 5.8 |
 
 The scheduler kept its promise, and that did not help. **A message that is never read still costs its packets,** because the kernel
-accepts it until the receive window is full, and a flood of small messages over 234 connections never fills one.
+accepts it until the receive window is full, and the flood spread small messages over about 234 connections.
 
 ## Options
 
-All were compared on paper, and the chosen ones measured together.
+All were compared on paper. The chosen ones were measured only together.
 
 | option | verdict |
 |---|---|
@@ -39,11 +39,32 @@ All were compared on paper, and the chosen ones measured together.
 - **Not a poll for epochs.** A first version counted every `CATCH_UP` message of a non-standby, but each host sends those to standbys. With that version,
   240 seeds of the simulator had no correct host that restricted a correct domain.
 - **A backlog of unsolicited messages, for 12 s.** Offers of evidence last a few seconds. A source of change blocks counts as a group peer.
-- **A message of the log from a host that is no standby.** This is what catches the test adversary within about two seconds. An attacker that
+- **A message of the log from a host that is no standby.** This is what catches the test adversary. An attacker that
   sends only plausible messages keeps its allowance and opens one connection a second for those 12 s and its bursts, and again after each restriction.
 
 Probes from hosts that neither witness a local shard nor hold a witnessed one are now unsolicited. The flood's false demands had the
 allowance of `probes`, and each was answered with up to 64 headers and 256 KiB of batches.
+
+## On 400 machines
+
+One trial of `mixed` each, with 10 million prescriptions. The second build has the quota and the restrictions, but also changes to proposers, witnesses and
+substitution, so **only the rows about connections and handshakes belong to this work.** Figures are medians of the replica hosts.
+
+| | d5710d06 | with the quota |
+|---|---|---|
+| Connected links: seconds 0 to 6; 16 to 34 | 284; 298 | 193; 89 |
+| Charged to `handshakes` and `repair` in seconds 0 to 6, percent of the core | 8.1; 0.9 | 3.8; 3.4 |
+| Charged to unsolicited messages, probes and the excess in seconds 16 to 34 | 5.4 | 1.3 |
+| Received TCP segments a second, above those before the attack, in seconds 16 to 34 | 2,500 | 640 |
+| Machine busy in seconds 0 to 5; 5 to 10; 10 to 15, percent | 80; 72; 63 | 76; 61; 53 |
+| Failed requests | 0.49% | 0.049% |
+
+So the first seconds gained little. That trial led to four further changes:
+
+- After 6 s, the median replica host had restricted 6 domains, and the median validator one. A throttled domain's messages are read slowly, and twelve were needed. Four suffice now.
+- A restricted domain still spent its saved bursts. They are discarded.
+- The addresses of excluded domains counted as clients', and their refused handshakes took 1.2% of a validator's core. They have a restricted domain's quota.
+- A host [missed the audit](bugs/one-accept-an-iteration.md) again.
 
 ## Many clients behind one address
 
@@ -62,6 +83,7 @@ With all four cores shared, the clients' 700 threads starved the managers, and n
 
 ## Open
 
-- The missed audits were not reproduced. The audit dials each host once, and those machines' network can delay the first packet to a peer by
-  seconds, so the cause may not be the host.
+- An answer to a demand leaves after its task, so its bytes are not charged. A hostile witness can fetch 256 KiB with each demand, unless its domain is restricted
+  to a few demands a second. A limit at the member could make it late for a correct witness.
+- A compromised host can connect as an anonymous client, and is then limited only by its turns.
 - A hostile needed peer can reconnect within the allowance of `repair`, and flood its control connection.
