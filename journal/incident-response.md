@@ -65,6 +65,8 @@ timed out and were repeated.
 |---|---|
 | `bin/incident-trial`, 100 requests/s (d61bb080) | The alert came after 32 s, and after 11 s in a run that failed for an incomplete installation of Alertmanager 0.25. The quarantine was certified within 2 s of the alert. The command took 1.7 s. None of 15,000 requests failed. |
 | `bin/ansible-trial ... rebuild`, 5 domains, 50 requests/s (d61bb080) | All were rebuilt in 466 s, with one injected failure. None of 30,000 requests failed; the slowest took 2.1 s. The audit could not connect, because the checker ignored `epochs.json` and no key of the genesis file was left. With that fixed it found no violation, but one domain had been in purgatory: the playbook repeated the installation between the change and the start. |
+| The same, with the start right after the change | Passed in 384 s of rebuilding, without purgatory. None of 21,000 requests failed; the slowest took 335 ms. |
+| `bin/incident-trial ... silent` (cc381c83) | The alert came after 45 s, and every step worked. The 160 s of load ended before the last step, so the trial failed without checking its history. |
 | Seeds 1,000,001 to 1,000,060 (d920ffab) | All passed, with 140 starts and ends of quarantines |
 
 ## Not done: compaction of the membership
