@@ -26,7 +26,7 @@ The sanction for withholding is now the backoff: 40 s, quadrupled by each repeat
 levels, and released protocols replay them. So the fault states were not merged: only the complaints that followed a domain to its
 next member were deleted.
 
-The first version had four faults, which existing tests found:
+The first version had five faults, which existing tests and seeds found:
 
 | wrong guess | test | now |
 |---|---|---|
@@ -34,6 +34,7 @@ The first version had four faults, which existing tests found:
 | A correct quorum is always reachable | `PartialPartitionTest` stopped for good | A vacancy opens if the holders that report are no quorum |
 | Every complaint is about lateness | `LieBeforeRestartTest` | A verified wrong order has its own complaint |
 | Some learner can always substitute | `SplitAttackTest`: a feigned transfer of the first rank prevented it | It does so for 20 s |
+| A late member always leaves | Seed 100,234 at 73d4de89: one without a substitute prevented settling | No checkpoint waits for its report |
 
 ## Finding blocked groups
 

@@ -310,6 +310,23 @@ class SubstitutionTest {
     assertThat(isMember(spare)).isTrue();
   }
 
+  @Test
+  void aLateMemberWithoutASubstituteDoesNotPreventSettling() {
+    driver = LogDriver.startGroupWithLearners(7, 1, 5, 2);
+    Member late = driver.getMembers(0).getFirst();
+    driver.stallingDomains.add(late.getDomain());
+    getGroup().getCandidatesList().forEach(other -> driver.stallingDomains.add(other.getDomain()));
+    runLoad(12);
+    long settledHeight = getGroup().getSettledHeight();
+
+    driver.addComplaints(late, 7);
+    runLoad(1);
+
+    assertThat(isMember(late)).isTrue();
+    assertThat(driver.getPurgatoryHosts()).isEmpty();
+    assertThat(getGroup().getSettledHeight()).isGreaterThan(settledHeight);
+  }
+
   private void runLoad(int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       driver.orderBatch(0);

@@ -62,7 +62,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The deterministic core that runs all replicas of one host. All calls are on the event loop. */
 public final class ReplicaHost {
-
   private final ReplicaContext context;
   private final ReplicaSet replicas;
   private final RequestIntake intake;

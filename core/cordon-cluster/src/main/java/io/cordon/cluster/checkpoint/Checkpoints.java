@@ -13,7 +13,6 @@ import io.cordon.cluster.proto.SplitRecord.Stage;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.CheckpointSet;
 import io.cordon.cluster.state.ClusterState;
-import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.ConfirmedHolders;
 import io.cordon.cluster.state.DepartingHosts;
 import io.cordon.cluster.state.GroupState;
@@ -417,10 +416,7 @@ public final class Checkpoints {
 
   private static boolean isComplete(GroupState group, long height) {
     return group.members.stream()
-        .allMatch(
-            member ->
-                member.reportedHeight >= height
-                    || member.complaintLevel.isAtLeast(ComplaintLevel.DISPLACE));
+        .allMatch(member -> member.reportedHeight >= height || member.isFoundLate());
   }
 
   /**

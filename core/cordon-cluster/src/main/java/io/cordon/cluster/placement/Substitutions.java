@@ -59,7 +59,7 @@ public final class Substitutions {
     }
     List<MemberState> members =
         group.members.stream()
-            .filter(member -> isLate(member) || isBlocking(member) || isUnresponsive(member))
+            .filter(member -> member.isFoundLate() || isBlocking(member) || isUnresponsive(member))
             .filter(member -> !Demand.isLeaving(state, member))
             .sorted(Comparator.comparingInt(member -> -group.getRank(member.domain)))
             .toList();
@@ -84,17 +84,14 @@ public final class Substitutions {
    */
   private boolean maySubstitute(
       GroupState group, MemberState member, CandidateRecord.Builder learner) {
-    return (!promotions.isWaiting(group, learner) || isLate(member))
+    return (!promotions.isWaiting(group, learner) || member.isFoundLate())
         && (!promotions.isLagging(learner) || member.uncappedLevel == ComplaintLevel.PURGATORY);
-  }
-
-  private static boolean isLate(MemberState member) {
-    return member.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE);
   }
 
   private void substituteMember(
       GroupState group, MemberState member, CandidateRecord.Builder learner) {
-    ReturnBackoffs.recordSubstitution(state, group, member, isLate(member) || isBlocking(member));
+    ReturnBackoffs.recordSubstitution(
+        state, group, member, member.isFoundLate() || isBlocking(member));
     if (viewChanges.canDemote(group, member)) {
       viewChanges.demoteMember(group, member, Cause.CAUSE_SUBSTITUTED);
     } else {

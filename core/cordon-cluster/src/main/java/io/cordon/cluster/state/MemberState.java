@@ -107,6 +107,12 @@ public final class MemberState {
     return complainants;
   }
 
+  /** Returns whether it stays only until another replica can take its place. */
+  public boolean isFoundLate() {
+    return complaintLevel.isAtLeast(ComplaintLevel.DISPLACE)
+        || uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE);
+  }
+
   /** Returns whether the replica was a member when {@code height} was ordered. */
   public boolean isAccountable(long height) {
     return height > joinHeight;
