@@ -26,6 +26,7 @@ final class HostHealth {
     long lastFailureMs = NEVER;
     long lastReplyMs = NEVER;
     long lastReceiptMs = NEVER;
+    long latestAnsweredSendMs = NEVER;
 
     /** When the first request since the host's last receipt was sent. */
     long silentSinceMs = Long.MAX_VALUE;
@@ -88,6 +89,7 @@ final class HostHealth {
   void recordSuccess(int host, long sendMs, long nowMs, boolean slow) {
     Entry entry = getEntry(host);
     entry.lastReceiptMs = nowMs;
+    entry.latestAnsweredSendMs = Math.max(entry.latestAnsweredSendMs, sendMs);
     entry.silentSinceMs = Long.MAX_VALUE;
     progressMs += Math.clamp(nowMs - lastProgressMs, 0, MAX_PROGRESS_STEP_MS);
     lastProgressMs = nowMs;
@@ -134,6 +136,11 @@ final class HostHealth {
         ? 0
         : Math.min(
             latestAnsweredSendMs - entry.silentSinceMs, progressMs - entry.silentSinceProgressMs);
+  }
+
+  /** Returns true if the host has returned a receipt for a call sent after {@code sendMs}. */
+  boolean hasAnsweredLaterCall(int host, long sendMs) {
+    return getEntry(host).latestAnsweredSendMs > sendMs;
   }
 
   /** Returns true if the host is not suspected and has sent a reply since {@code sinceMs}. */

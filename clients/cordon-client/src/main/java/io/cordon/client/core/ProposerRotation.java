@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 final class ProposerRotation {
   /** A slot has at most about this many requests, so that it delays no other work for long. */
-  private static final int MAX_SLOT_REQUESTS = 100;
+  private static final int MAX_SLOT_REQUESTS = 160;
 
   /** Slots last a power of two, so that clients with similar estimates of the rate agree. */
   private static final long MAX_SLOT_MS = 128;
@@ -30,6 +30,9 @@ final class ProposerRotation {
 
   /** A suspected host keeps this much of its weight, because a slow log makes every host slow. */
   private static final double SUSPECTED_SHARE = 0.1;
+
+  /** A host that others have overtaken by this much loses its share before a hedge shows why. */
+  private static final long SUSPECTED_SILENCE_MS = 500;
 
   /** Each further failure halves that share, up to this many times. */
   private static final int MAX_HALVINGS = 4;
@@ -110,9 +113,9 @@ final class ProposerRotation {
    */
   List<Integer> rankHosts(List<Integer> hosts, int shard, int slot, long nowMs) {
     double[] weights = hosts.stream().mapToDouble(host -> computeWeight(host, nowMs)).toArray();
-    // A third of the hosts that claim to be idle get no higher weight than a correct one.
+    // A minority of hosts that claim to be idle gets no higher weight than a correct one.
     double maxWeight =
-        Arrays.stream(weights).sorted().skip(2L * weights.length / 3).min().orElse(0);
+        Arrays.stream(weights).sorted().skip(weights.length / 2).min().orElse(0);
     double[] scores = new double[weights.length];
     for (int index = 0; index < scores.length; index++) {
       int host = hosts.get(index);
@@ -128,9 +131,10 @@ final class ProposerRotation {
   }
 
   private double computeSuspectedShare(int host) {
-    return health.isSuspected(host)
-        ? SUSPECTED_SHARE / (1 << Math.min(health.getFailureCount(host) - 1, MAX_HALVINGS))
-        : 1;
+    if (health.isSuspected(host)) {
+      return SUSPECTED_SHARE / (1 << Math.min(health.getFailureCount(host) - 1, MAX_HALVINGS));
+    }
+    return health.getSilenceMs(host) >= SUSPECTED_SILENCE_MS ? SUSPECTED_SHARE : 1;
   }
 
   private double computeWeight(int host, long nowMs) {

@@ -23,6 +23,9 @@ final class RetryPolicy {
   /** From this age, a request that is presumed lost is sent again before any hedge. */
   private static final long RETRY_DELAY_MS = 2_000;
 
+  /** From this age, a repeat may be the last, so it goes to a host that answered a later request. */
+  private static final long PROVEN_HOST_AGE_MS = 1_000;
+
   /** The next attempt of a request. */
   record Send(int host, Admission admission) {
     Send(int host) {
@@ -340,15 +343,21 @@ final class RetryPolicy {
    * A repeat adds no batch and starts no queue there, so that host need not be idle.
    */
   private OptionalInt findNextOwner(PendingRequest pending, View view, long nowMs) {
-    return pushback.isShedding(pending.shard, nowMs)
-            || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)
-        ? OptionalInt.empty()
-        : proposers.findSlotOwner(
-            view,
-            host ->
-                isAvoided(pending, host, nowMs)
-                    || (health.isSuspected(host) && !health.isDelivering(host, nowMs)),
-            nowMs);
+    if (pushback.isShedding(pending.shard, nowMs)
+        || isQuorumRefusing(REFUSAL_REASON_OVERLOADED, pending, view, nowMs)) {
+      return OptionalInt.empty();
+    }
+    IntPredicate isExcluded =
+        host ->
+            isAvoided(pending, host, nowMs)
+                || (health.isSuspected(host) && !health.isDelivering(host, nowMs));
+    long firstSendMs = pending.attempts.getFirst().firstSendMs;
+    OptionalInt provenHost =
+        nowMs - firstSendMs < PROVEN_HOST_AGE_MS
+            ? OptionalInt.empty()
+            : proposers.findSlotOwner(
+                view, isExcluded.or(host -> !health.hasAnsweredLaterCall(host, firstSendMs)), nowMs);
+    return provenHost.isPresent() ? provenHost : proposers.findSlotOwner(view, isExcluded, nowMs);
   }
 
   /**

@@ -31,8 +31,8 @@ class ProposerRotationTest {
 
   @Test
   void aHigherRateShortensTheSlots() {
-    assertThat(countSlotsIn1024Ms(500)).isEqualTo(8);
-    assertThat(countSlotsIn1024Ms(1_000)).isEqualTo(16);
+    assertThat(countSlotsIn1024Ms(1_000)).isEqualTo(8);
+    assertThat(countSlotsIn1024Ms(2_000)).isEqualTo(16);
     assertThat(countSlotsIn1024Ms(Integer.MAX_VALUE)).isEqualTo(64);
   }
 
@@ -53,7 +53,7 @@ class ProposerRotationTest {
 
   @Test
   void hostsThatClaimToBeIdleGainNoSlots() {
-    HOSTS.forEach(host -> rotation.recordLoad(host, host < 6 ? Integer.MIN_VALUE : 80, 0));
+    HOSTS.forEach(host -> rotation.recordLoad(host, host < 10 ? Integer.MIN_VALUE : 80, 0));
 
     assertThat(Collections.frequency(listOwners(0), 0)).isLessThan(1_120);
   }

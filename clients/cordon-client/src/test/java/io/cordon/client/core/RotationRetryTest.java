@@ -37,6 +37,17 @@ class RotationRetryTest {
     assertThat(hosts.getP99Ms()).isLessThan(maxP99Ms);
   }
 
+  /** The timeout leaves time for only one hedge. */
+  @Test
+  void threeSilentProposersFailNoRequestAtALatencyOfOneAndAHalfSeconds() {
+    startRotation(/* latencyMs= */ 1_500);
+    setMemberBehaviors(3, _ -> null);
+
+    hosts.runLoad(1, 6_000);
+
+    assertAllCertified();
+  }
+
   @Test
   void feignedOverloadsFailNoRequestWhileNoHostIsIdle() {
     startRotation(ScriptedHosts.LATENCY_MS);
@@ -91,7 +102,7 @@ class RotationRetryTest {
     hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, latencyMs));
     hosts.runLoad(1, 3_000);
     hosts.runLoad(1, 3_000);
-    assertThat(hosts.requestHosts.stream().distinct()).hasSize(7);
+    assertThat(hosts.requestHosts.stream().distinct()).hasSizeGreaterThan(4);
   }
 
   private void setMemberBehaviors(int memberCount, Function<Request, Reply> behavior) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,16 +94,20 @@ public final class CheckpointDispute {
   private void proveDissent(CheckpointReport own, BlockRecord record) {
     CheckpointReport report = record.getReport();
     int host = record.getBlock().getHost();
+    BooleanSupplier isNeeded =
+        () ->
+            context.canAccuse(host)
+                || (findRefutable() instanceof Checkpoint wrong
+                    && wrong.getStateRoot().equals(report.getStateRoot()));
     if (report.getStartHeight() == own.getStartHeight()
         && report.getOrderHash().equals(own.getOrderHash())
-        && (context.canAccuse(host)
-            || (findRefutable() instanceof Checkpoint wrong
-                && wrong.getStateRoot().equals(report.getStateRoot())))) {
+        && isNeeded.getAsBoolean()) {
       prover.proveStatement(
           host,
           WrongExecution.newBuilder().setDisputedReport(record).build(),
           own.getStartHeight(),
-          own.getHeight());
+          own.getHeight(),
+          isNeeded);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.cordon.protocol.proto.Evidence;
 import io.cordon.protocol.proto.WrongExecution;
 import io.cordon.replica.execution.ExecutionPipeline;
 import io.cordon.replica.execution.ExecutionPipeline.Step;
+import io.cordon.replica.host.ComputeQueue;
 import io.cordon.replica.host.ReplicaContext;
 import io.cordon.replica.store.CheckpointTracker;
 import io.cordon.replica.store.StateVersions;
@@ -18,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,9 +72,9 @@ public final class ExecutionProver {
 
   /**
    * Accuses {@code host} if the heights after {@code startHeight} refute its authentic {@code
-   * statements}.
+   * statements}. A proof that waits for a worker is dropped unless it {@code isNeeded} then.
    */
-  void proveStatement(int host, WrongExecution statements, long startHeight, long lastHeight) {
+  void proveStatement(int host, WrongExecution statements, long startHeight, long lastHeight, BooleanSupplier isNeeded) {
     Map.Entry<Long, ObjectState> floor = checkpoints.findFloorState(startHeight);
     Attempt attempt =
         new Attempt(host, lastHeight == startHeight + 1, statements.hasDisputedReport());
@@ -97,8 +101,21 @@ public final class ExecutionProver {
     versions.retainState(floor.getKey(), STATE_LEASE_MS);
     context.evidenceQueue.addJob(
         host,
-        () -> buildEvidence(statements, floorState, replayedSteps, inputs),
-        evidence -> evidence.ifPresent(context::submitAccusation));
+        new ComputeQueue.Job<Optional<Evidence>>() {
+          @Override
+          public @Nullable Supplier<Optional<Evidence>> prepareTask() {
+            if (!isNeeded.getAsBoolean()) {
+              recentAttempts.remove(attempt);
+              return null;
+            }
+            return () -> buildEvidence(statements, floorState, replayedSteps, inputs);
+          }
+
+          @Override
+          public void acceptResult(Optional<Evidence> evidence) {
+            evidence.ifPresent(context::submitAccusation);
+          }
+        });
   }
 
   private Optional<Evidence> buildEvidence(

@@ -241,7 +241,8 @@ public final class HeaderDisputes {
               disputed.getSignature().getHost(),
               WrongExecution.newBuilder().setDisputed(disputed).build(),
               height - 1,
-              height);
+              height,
+              () -> context.canAccuse(disputed.getSignature().getHost()));
       case WRONG_START ->
           context.outputs.fetchRecords(
               RecordQuery.newBuilder()
@@ -263,7 +264,8 @@ public final class HeaderDisputes {
           host,
           WrongExecution.newBuilder().setStartRecord(start).setDisputed(disputed).build(),
           BlockRecords.getStatedCheckpoint(start).getHeight(),
-          disputed.getHeader().getHeight());
+          disputed.getHeader().getHeight(),
+          () -> context.canAccuse(host));
     }
   }
 
