@@ -38,7 +38,7 @@ The slots' clock is the log time of receipts, because load machines' clocks have
 | Rotation among the members, in slots of 128 ms | 139 | 77 | The same |
 | Slots of 64; 128; 256 ms | 153; 152; 152 | 90; 74; 68 | 16 domains, two shards, 2,500 requests/s |
 
-Longer slots cost fewer batches, but a slot of 128 requests would keep a median real host 77% busy. A slot has at most 100.
+Longer slots cost fewer batches, but a slot of 128 requests would keep a median real host 77% busy. A slot had at most 100 at first; see [below](#on-400-machines).
 
 ## Options for the load
 
@@ -87,3 +87,21 @@ A model found these by writing `RotationRetryTest` against the first commit.
 | Four members feign an overload, and a flood leaves no host idle | 3,470 of 6,000 requests failed, because every failover needed an idle host | A refusing host loses its slots, and a quick refusal leads to the next host of the slot |
 | A client's last request goes to a silent host | It was never hedged, because no later request overtook it | Hedges wait only while new requests are being sent |
 | Two members drop 30% of their requests | A p99 of 2.2 s, because large batches earn little hedge budget | A request that is overtaken by a whole hedge delay counts as lost, and each failure halves a host's share |
+| Three members are silent, at a latency of 1.5 s | 102 of 6,000 failed, because the only hedge that fits the timeout went to another silent one | From an age of 1 s, a repeat goes to a host that has answered a later request |
+| Five hostile hosts of twelve report no load | They got most slots | The weights are capped at their median, not at the top third. A ramp's latencies hardly changed. |
+
+Several liars kept a shard's hosts busy for 6 s after their exclusion, because every queued proof replayed a checkpoint interval. A proof that is no longer needed is now dropped.
+
+## On 400 machines
+
+One trial each, with 10 million prescriptions. The second build has the first rotation, and other changes of the log, the copy and the network.
+
+| | d5710d06 | with 3abd337c |
+|---|---|---|
+| Median latency without a fault, ms | 216 | 181 |
+| The median proposer, percent busy | 54 | 41 |
+| Batches that a host executes each second | 96 | 124 |
+| Failed under `mixed` | 0.49% | 0.049%, nearly all without a refusal for overload |
+
+Each end of a slot added a whole batch where the model had half of one, probably because clients' clocks and packets overlap by about 15 ms. So a slot now has up to 160 requests, and
+lasts 128 ms up to 1,250 requests/s.

@@ -6,10 +6,7 @@ import io.cordon.protocol.ClientDirectory;
 import io.cordon.protocol.InvalidMessageException;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.LocalClusterState;
-import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.Messages;
-import io.cordon.protocol.Quota;
-import io.cordon.protocol.proto.AuditResult;
 import io.cordon.protocol.proto.BackupChunk;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.ChangeBlocks;
@@ -17,16 +14,12 @@ import io.cordon.protocol.proto.ChangePath;
 import io.cordon.protocol.proto.ClientMessage;
 import io.cordon.protocol.proto.ClusterUpdate;
 import io.cordon.protocol.proto.ExecutionConfig;
-import io.cordon.protocol.proto.HeaderReference;
-import io.cordon.protocol.proto.HeaderSignature;
 import io.cordon.protocol.proto.HostStatus;
-import io.cordon.protocol.proto.ManagerMessage;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.OrderStatus;
 import io.cordon.protocol.proto.Receipt;
 import io.cordon.protocol.proto.ReceiptAudit;
 import io.cordon.protocol.proto.ReplicaStatus;
-import io.cordon.protocol.proto.ResultHeader;
 import io.cordon.protocol.proto.SessionKey;
 import io.cordon.protocol.proto.SignedHeader;
 import io.cordon.protocol.runtime.Channel;
@@ -74,8 +67,7 @@ public final class ReplicaHost {
   private final Witness witness;
   private final Endorser endorser;
   private final long startTimeMs;
-  private final long processId;
-  private final Quota sampleLimiter = new Quota(/* tokensPerSecond= */ 1024);
+  private final ReceiptAudits audits;
 
   public ReplicaHost(
       HostContext host,
@@ -89,7 +81,7 @@ public final class ReplicaHost {
     intake = new RequestIntake(context, replicas);
     grants = new GrantExchange(context);
     startTimeMs = context.getNowMs();
-    processId = context.environment.getRandom().nextLong() | 1;
+    audits = new ReceiptAudits(context, replicas, this::routeHeader);
     candidateReports = new CandidateReports(context, replicas);
     transferServer = new TransferServer(context, replicas, candidateReports);
     localStates = new LocalStates(context, replicas);
@@ -259,61 +251,15 @@ public final class ReplicaHost {
     context.sessions.acceptKey(key);
   }
 
-  /** Compares the headers of an untrusted receipt with this host's own. */
+  /** See {@link ReceiptAudits#compareSample}. */
   public void onReceiptSample(ClientConnection connection, Receipt receipt, long sampleProcessId) {
-    List<HeaderSignature> signatures =
-        Stream.concat(
-                receipt.getSignaturesList().stream(),
-                receipt.getEndorsementsList().stream().filter(item -> item.getReplicaId() != 0))
-            .toList();
-    int signatureCount = signatures.size();
-    if (signatureCount > Limits.MAX_DOMAINS
-        || !sampleLimiter.tryAcquire(connection.getId(), signatureCount, context.getNowMs())) {
-      return;
-    }
-    for (HeaderSignature signature : signatures) {
-      SignedHeader header =
-          SignedHeader.newBuilder().setHeader(receipt.getHeader()).setSignature(signature).build();
-      boolean mayPrecedeStart = sampleProcessId != processId;
-      routeHeader(
-          header,
-          copy ->
-              copy.headerDisputes.reportReceiptHeader(connection.getId(), header, mayPrecedeStart));
-    }
+    audits.compareSample(connection, receipt, sampleProcessId);
   }
 
-  /** Tells a client which of its receipts' headers equal this host's own. */
+  /** See {@link ReceiptAudits#answerAudit}. */
   public void onReceiptAudit(ClientConnection connection, long callId, ReceiptAudit audit)
       throws InvalidMessageException {
-    if (audit.getHeadersCount() > Limits.MAX_AUDITED_HEADERS) {
-      throw new InvalidMessageException(
-          "audit has %d headers, limit %d", audit.getHeadersCount(), Limits.MAX_AUDITED_HEADERS);
-    }
-    AuditResult.Builder result =
-        AuditResult.newBuilder()
-            .setProcessId(processId)
-            .setEpoch(context.clusterState.getRoster().getEpoch())
-            .setLogTimeMs(context.clusterState.getLogTimeMs())
-            .setUptimeMs(context.getNowMs() - startTimeMs);
-    for (HeaderReference reference : audit.getHeadersList()) {
-      if (replicas.getCopies(reference.getShard()).stream()
-          .anyMatch(
-              copy ->
-                  copy.order.findHeader(reference.getHeight()) instanceof ResultHeader own
-                      && MessageDigests.hashResultHeader(own)
-                          .equals(reference.getHeaderDigest()))) {
-        result.addConfirmedDigests(reference.getHeaderDigest());
-      } else {
-        result.addUnconfirmedDigests(reference.getHeaderDigest());
-      }
-    }
-    connection.send(
-        ManagerMessage.newBuilder()
-            .setCallId(callId)
-            .setAuditResult(result)
-            .setBusyPercent(context.load.getBusyPercent())
-            .build()
-            .toByteString());
+    audits.answerAudit(connection, callId, audit);
   }
 
   /**

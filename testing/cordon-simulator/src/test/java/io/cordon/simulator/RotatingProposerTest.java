@@ -81,7 +81,12 @@ class RotatingProposerTest {
   }
 
   private static long getMetric(Simulation simulation, Member member, String name) {
-    return simulation.cluster.getHost(member.getHost()).getEnvironment().getMetrics().getValue(name);
+    return simulation
+        .cluster
+        .getHost(member.getHost())
+        .getEnvironment()
+        .getMetrics()
+        .getValue(name);
   }
 
   private static void runUnderLoad(List<String> behaviors, Consumer<Simulation> steps) {

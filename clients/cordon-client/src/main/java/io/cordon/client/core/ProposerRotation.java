@@ -114,8 +114,7 @@ final class ProposerRotation {
   List<Integer> rankHosts(List<Integer> hosts, int shard, int slot, long nowMs) {
     double[] weights = hosts.stream().mapToDouble(host -> computeWeight(host, nowMs)).toArray();
     // A minority of hosts that claim to be idle gets no higher weight than a correct one.
-    double maxWeight =
-        Arrays.stream(weights).sorted().skip(weights.length / 2).min().orElse(0);
+    double maxWeight = Arrays.stream(weights).sorted().skip(weights.length / 2).min().orElse(0);
     double[] scores = new double[weights.length];
     for (int index = 0; index < scores.length; index++) {
       int host = hosts.get(index);

@@ -23,7 +23,9 @@ final class RetryPolicy {
   /** From this age, a request that is presumed lost is sent again before any hedge. */
   private static final long RETRY_DELAY_MS = 2_000;
 
-  /** From this age, a repeat may be the last, so it goes to a host that answered a later request. */
+  /**
+   * From this age, a repeat may be the last, so it goes to a host that answered a later request.
+   */
   private static final long PROVEN_HOST_AGE_MS = 1_000;
 
   /** The next attempt of a request. */
@@ -356,7 +358,9 @@ final class RetryPolicy {
         nowMs - firstSendMs < PROVEN_HOST_AGE_MS
             ? OptionalInt.empty()
             : proposers.findSlotOwner(
-                view, isExcluded.or(host -> !health.hasAnsweredLaterCall(host, firstSendMs)), nowMs);
+                view,
+                isExcluded.or(host -> !health.hasAnsweredLaterCall(host, firstSendMs)),
+                nowMs);
     return provenHost.isPresent() ? provenHost : proposers.findSlotOwner(view, isExcluded, nowMs);
   }
 

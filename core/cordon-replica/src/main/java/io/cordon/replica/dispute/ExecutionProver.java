@@ -74,7 +74,12 @@ public final class ExecutionProver {
    * Accuses {@code host} if the heights after {@code startHeight} refute its authentic {@code
    * statements}. A proof that waits for a worker is dropped unless it {@code isNeeded} then.
    */
-  void proveStatement(int host, WrongExecution statements, long startHeight, long lastHeight, BooleanSupplier isNeeded) {
+  void proveStatement(
+      int host,
+      WrongExecution statements,
+      long startHeight,
+      long lastHeight,
+      BooleanSupplier isNeeded) {
     Map.Entry<Long, ObjectState> floor = checkpoints.findFloorState(startHeight);
     Attempt attempt =
         new Attempt(host, lastHeight == startHeight + 1, statements.hasDisputedReport());
