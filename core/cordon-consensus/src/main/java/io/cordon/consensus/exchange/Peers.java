@@ -131,6 +131,7 @@ public final class Peers {
         tickCount + context.cluster().getParameters().getSuspicionTimeoutMs() / 2 / TICK_MS;
     if (message.getCanCatchUp()
         && (message.getValidatorBallot() == 0
+            || message.getAnnouncement().getAwaitsFollowers()
             || isAhead(log.getProgress(), message.getProgress(), MAX_LAG_ROUNDS))) {
       peer.catchUpEndTick = endTick;
     }
@@ -250,8 +251,8 @@ public final class Peers {
   }
 
   /**
-   * Returns the standbys that were behind or in an election, and able to catch up, within half a
-   * suspicion timeout.
+   * Returns the standbys that were behind, in an election or waiting for slow followers, and able
+   * to catch up, within half a suspicion timeout.
    */
   public List<Integer> listCatchingUpValidators() {
     return peersByHost.values().stream()

@@ -19,6 +19,15 @@ public final class RoundInterval {
   static final int SAMPLE_INTERVAL_MS = 250;
 
   /**
+   * A round's idle time absorbs pauses, which do not grow with it. So a long round needs only this
+   * much, up to the next share. A fixed share would let work that is not per round, as in an
+   * attack, multiply the interval. See journal/constant-log.md.
+   */
+  private static final int SUFFICIENT_IDLE_MS = 10;
+
+  private static final int LONG_ROUND_BUSY_PERCENT = 85;
+
+  /**
    * A request follows the peaks of its samples. One of a single round would follow each snapshot,
    * and slow rounds would stay slow. So a sample waits for this many rounds, up to the next limit.
    */
@@ -57,6 +66,7 @@ public final class RoundInterval {
   private double requestedMs;
   private long intervalMs;
   private long longestRequestMs;
+  private boolean warm;
 
   RoundInterval(Parameters parameters, Sample first) {
     this.parameters = parameters;
@@ -83,7 +93,7 @@ public final class RoundInterval {
           loopShared
               ? Math.min(MAX_MS_PER_DOMAIN * domainCount, parameters.getIdleRoundIntervalMs())
               : parameters.getSuspicionTimeoutMs() / MIN_ROUNDS_PER_SUSPICION_TIMEOUT;
-      double neededMs = Math.min(busyMsPerRound * 100 / TARGET_BUSY_PERCENT, limitMs);
+      double neededMs = Math.min(computeNeededMs(busyMsPerRound), limitMs);
       double weight =
           (neededMs > requestedMs ? INCREASE_WEIGHT : DECREASE_WEIGHT)
               * (double) (sample.timeMs() - previous.timeMs())
@@ -91,6 +101,19 @@ public final class RoundInterval {
       requestedMs += (neededMs - requestedMs) * Math.min(MAX_WEIGHT, weight);
     }
     previous = sample;
+  }
+
+  /** Keeps the lower share during the warm-up, in which the compilers need the idle time. */
+  private double computeNeededMs(double busyMs) {
+    double neededMs = busyMs * 100 / TARGET_BUSY_PERCENT;
+    return warm
+        ? Math.min(
+            neededMs, Math.max(busyMs + SUFFICIENT_IDLE_MS, busyMs * 100 / LONG_ROUND_BUSY_PERCENT))
+        : neededMs;
+  }
+
+  void endWarmUp() {
+    warm = true;
   }
 
   /**

@@ -144,6 +144,8 @@ public final class Validator {
         peers.listRequestedIntervalsMs(), log.getChain().getRoster().getMaxFaulty());
     if (peers.isWarmingUp()) {
       interval.extendForWarmUp(peers.haveAllDomainsStarted());
+    } else {
+      interval.endWarmUp();
     }
     long roundMs =
         Math.max(pacer.getIntervalMs(log.getCurrent().committer, false), pacer.getMedianDelayMs());
@@ -395,7 +397,12 @@ public final class Validator {
   }
 
   private ConsensusMessage.Builder createAnnouncement() {
-    Announcement.Builder announcement = Announcement.newBuilder();
+    Announcement.Builder announcement =
+        Announcement.newBuilder()
+            .setAwaitsFollowers(
+                replicator.isProposalOutstanding()
+                    && blockedTickCount * Peers.TICK_MS >= Peers.SILENCE_MS
+                    && replicator.hasMajority(blockedTickCount / 2));
     Vertex latest = log.getCurrent().dag.getLatestVertex(context.domain());
     if (latest != null) {
       announcement.setLatestBlock(latest.block.getKey().toReference());

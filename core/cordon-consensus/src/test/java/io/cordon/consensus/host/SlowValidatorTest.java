@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cordon.consensus.dag.Block;
 import io.cordon.consensus.proto.ConsensusMessage;
 import io.cordon.consensus.proto.RangeRequest;
+import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.Limits;
 import io.cordon.protocol.Messages;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The validator of domain 0 has too little CPU time for the rate of rounds. */
 final class SlowValidatorTest {
@@ -145,5 +147,29 @@ final class SlowValidatorTest {
 
   private static ConsensusMessage parseMessage(ByteString bytes) {
     return Messages.parseTrusted(ConsensusMessage.parser(), bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void blockedValidatorCountsAsCatchingUpOnlyWhileItsFollowersAnswer(boolean followersAnswer) {
+    LogCluster cluster = new LogCluster(4, 3, 1).startCluster();
+    int validator = cluster.findValidator(0);
+    for (int host = 0; host < 3; host++) {
+      if (host != validator && followersAnswer) {
+        cluster.getMachine(host).getLogStorage().setSyncLatency(Latency.ofMs(2_500, 2_500));
+      } else if (host != validator) {
+        cluster.getMachine(host).crash();
+      }
+    }
+
+    cluster.runForMs(2_000);
+
+    assertThat(
+            cluster
+                .getHost(cluster.findValidator(1))
+                .log
+                .listCatchingUpValidators()
+                .contains(validator))
+        .isEqualTo(followersAnswer);
   }
 }

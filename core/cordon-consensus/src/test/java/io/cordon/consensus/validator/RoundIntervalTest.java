@@ -24,6 +24,16 @@ class RoundIntervalTest {
     assertThat(interval.getRequestedMs()).isEqualTo(700 / RoundInterval.TARGET_BUSY_PERCENT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 10", "21, 30", "40, 50", "102, 120"})
+  void warmValidatorNeedsASmallerIdleShareInLongRounds(int busyMs, int expectedMs) {
+    interval.endWarmUp();
+
+    addSamples(80, 2, busyMs);
+
+    assertThat(interval.getRequestedMs()).isEqualTo(expectedMs);
+  }
+
   @Test
   void occasionalExpensiveCommitsRaiseTheRequestOnlyByTheirMeanCost() {
     long busyMs = 0;
