@@ -63,6 +63,9 @@ So most of C2's work at an attack is code that becomes hot, which no training re
 
 ## What failed
 
+- **200 commits of hostile records in `FaultWarmUp`** cut C2's time in the first 8 s of that attack from 730 and 750 ms to 480 and 450. But a commit cost the same then
+  (1.70 and 1.57 ms against 1.51 and 1.61), and the two hosts with it were still compiling their steady-state code 40 s after the load's start, with 3 to 4 s of C2 in the 12 s before
+  the attack against 0.2. That was one run on saturated cores. It was not kept.
 - **Initializing all trained classes at the start was a serious regression.** It queued thousands of methods, and C1's time for each grew with the queue. On 400
   machines C1 used a median of 6 s and at most 24 s, against 4 and 5 s without the cache, and correct domains were convicted in all three cold starts (which also
   touched 512 MiB first). The local benchmark hid this behind its idle period. The classes are now initialized 8 ms apart, from 10 s on. On a pinned manager, C1's time in
