@@ -78,3 +78,5 @@ built-in service was not run for comparison. That was one run, by the model that
 - The first version moved lines of `CallMeter`, `MeteredService`, `InstancePool` and `CallHandler`, whose numbers a replay under containment
   version 0 can see. `LegacyTraceTest` found that. The new code is now in `ShortCalls`, and the runs above preceded that move.
 - A flight recording does not start in the service process, so it was measured only by thread.
+- A trace first had one sum of its charges, after its operations. A call that exhausts its budget then read keys that it never reads
+  interactively, so a verifier that speculated could miss them in a valid proof. A reviewing model found that; charges now keep their positions.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,7 @@ class ServiceSpeculationTest extends JarBatchFixture {
               case 't' -> context.get(key).orElseThrow()[0]++;
               case 'r' -> sum += context.hasRole(key[0] < '4' ? "audit" : "backup") ? 3 : context.getSetting("a").orElse("").length();
               case 'b' -> { try { context.chargeBudget(73_000L * (key[0] - '0')); } catch (RuntimeException e) { sum++; } }
+              case 'x' -> context.chargeBudget((512 << 10) - 100);
               case 'l' -> { for (int n = (key[0] - '0') * 15_000; n > 0; n--) sum++; }
               case 'm' -> { for (int n = 0; n < 40; n++) context.get(new byte[] {key[0], (byte) n}); }
               case 'n' -> { try { context.put(key, null); } catch (RuntimeException e) { sum++; } }
@@ -108,6 +110,24 @@ class ServiceSpeculationTest extends JarBatchFixture {
             ResultStatus.RESULT_STATUS_EXECUTED,
             ResultStatus.RESULT_STATUS_SERVICE_FAILED,
             ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED);
+  }
+
+  /** Otherwise a verifier that speculates would reject the proof of a host that does not. */
+  @Test
+  void aCallReadsNoKeyAfterItsChargesHaveExhaustedTheBudget() throws IOException {
+    CachingService service = loadInterpreter();
+    List<String> writes = IntStream.range('!', '~').mapToObj(key -> "p" + (char) key).toList();
+    ObjectState state = executeBatch(ObjectState.EMPTY, createBatch(writes), service).state();
+    Batch batch = createBatch(List.of("x0g0g1g2g3g4g5g6g7g8g9"));
+    ProofRecorder expectedProof = new ProofRecorder(state);
+    executeBatch(expectedProof.getRecordedState(), batch, new InteractiveService(service));
+    ProofRecorder proof = new ProofRecorder(state);
+
+    ExecutedBatch executed = executeBatch(proof.getRecordedState(), batch, service);
+
+    assertThat(executed.results().getFirst().getStatus())
+        .isEqualTo(ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED);
+    assertThat(proof.encodeProof().size()).isEqualTo(expectedProof.encodeProof().size());
   }
 
   @Test

@@ -11,17 +11,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one speculative call observed and did. A jar is deterministic, so if a context gives the
  * same answers, the call has this result and these writes there.
- *
- * @param chargedUnits the sum of the charges, whose order matters only if they exceed the budget
  */
 @SuppressWarnings("ArrayRecordComponent") // Traces are never compared, and no array changes.
-record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
+record CallTrace(List<Operation> operations, byte[] result) {
   sealed interface Operation {}
 
   record Read(byte[] key, byte @Nullable [] value) implements Operation {}
 
   /** A null value is a deletion. */
   record Write(byte[] key, byte @Nullable [] value, long expiresAtMs) implements Operation {}
+
+  /** The sum of the charges since the previous operation. */
+  record Charge(long units) implements Operation {}
 
   record RoleCheck(String role, boolean isGranted) implements Operation {}
 
@@ -39,6 +40,10 @@ record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
             case RoleCheck check -> context.hasRole(check.role) == check.isGranted;
             case SettingRead read ->
                 Objects.equals(context.getSetting(read.name).orElse(null), read.value);
+            case Charge charge -> {
+              context.chargeBudget(charge.units);
+              yield true;
+            }
             case Write write -> {
               if (write.value == null) {
                 context.delete(write.key);
@@ -52,7 +57,6 @@ record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
         return false;
       }
     }
-    context.chargeBudget(chargedUnits);
     return true;
   }
 
@@ -70,6 +74,10 @@ record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
           connection.writeBytes(write.value);
           connection.output.writeLong(write.expiresAtMs);
         }
+        case Charge charge -> {
+          connection.writeType(MessageType.CHARGE_BUDGET);
+          connection.output.writeLong(charge.units);
+        }
         case RoleCheck check -> {
           connection.writeType(MessageType.HAS_ROLE);
           connection.writeString(check.role);
@@ -83,7 +91,6 @@ record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
       }
     }
     connection.writeType(MessageType.RETURN);
-    connection.output.writeLong(chargedUnits);
     connection.writeBytes(result);
   }
 
@@ -100,12 +107,13 @@ record CallTrace(List<Operation> operations, long chargedUnits, byte[] result) {
                     connection.readBytes(),
                     connection.readNullableBytes(),
                     connection.input.readLong());
+            case CHARGE_BUDGET -> new Charge(connection.input.readLong());
             case HAS_ROLE -> new RoleCheck(connection.readString(), connection.input.readBoolean());
             case GET_SETTING ->
                 new SettingRead(connection.readString(), connection.readNullableString());
             default -> throw new IOException("unexpected operation type " + type);
           });
     }
-    return new CallTrace(operations, connection.input.readLong(), connection.readBytes());
+    return new CallTrace(operations, connection.readBytes());
   }
 }

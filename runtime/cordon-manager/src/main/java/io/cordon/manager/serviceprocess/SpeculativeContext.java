@@ -31,6 +31,8 @@ final class SpeculativeContext implements ServiceContext {
 
   private final List<Access> writes = new ArrayList<>();
   private long chargedUnits;
+  private long recordedUnits;
+  private int operationCount;
   private int byteCount;
   private boolean isAbandoned;
 
@@ -47,7 +49,8 @@ final class SpeculativeContext implements ServiceContext {
       return null;
     }
     byteCount += result.length;
-    return new CallTrace(operations, chargedUnits, result);
+    recordCharges();
+    return new CallTrace(operations, result);
   }
 
   int getByteCount() {
@@ -153,8 +156,17 @@ final class SpeculativeContext implements ServiceContext {
   }
 
   private void addOperation(CallTrace.Operation operation) {
-    requireCondition(operations.size() < MAX_OPERATIONS);
+    requireCondition(operationCount++ < MAX_OPERATIONS);
+    recordCharges();
     operations.add(operation);
+  }
+
+  /** A charge keeps its position, because it decides which key exhausts the budget. */
+  private void recordCharges() {
+    if (chargedUnits > recordedUnits) {
+      operations.add(new CallTrace.Charge(chargedUnits - recordedUnits));
+      recordedUnits = chargedUnits;
+    }
   }
 
   private void checkName(String name) {
