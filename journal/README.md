@@ -63,6 +63,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [The host scheduler](host-scheduler.md)
 - [Floods](flood.md)
 - [Strangers and restricted domains](strangers.md)
+- [Attacks within the margins](margin-attacks.md)
 - [The cost of the flood defences without an attack](fault-free-cost.md)
 
 ## Storage and the platform

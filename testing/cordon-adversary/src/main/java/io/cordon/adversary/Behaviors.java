@@ -32,6 +32,7 @@ public final class Behaviors {
   private static final Set<String> TARGETED_NAMES =
       Set.of(
           FORGE_CHANGES,
+          "attract-requests",
           "delay-replies",
           "delay-reports",
           "drop-requests",
@@ -55,6 +56,7 @@ public final class Behaviors {
           defineBehavior("slow", SlowBehavior::new, "messages_delayed"),
           defineBehavior(
               "lag-learners", LagLearnersBehavior::new, "items_withheld", "items_delayed"),
+          defineBehavior("attract-requests", AttractRequestsBehavior::new, "requests_delayed"),
           defineBehavior("delay-replies", DelayRepliesBehavior::new, "messages_delayed"),
           defineBehavior("delay-reports", DelayReportsBehavior::new, "reports_delayed"),
           defineBehavior("drop-requests", DropRequestsBehavior::new, "requests_dropped"),

@@ -58,6 +58,7 @@ public final class OrderQueries {
             .setShard(group.shard)
             .setCertifiedHeight(group.checkpoints.getLatestHeight())
             .setQuorum(group.getQuorum())
+            .setWidelyReportedHeight(findWidelyReportedHeight(state, group))
             .setHeadHeight(group.chain.getHeight())
             .setLastCheckpointHeight(group.chain.lastCheckpointHeight)
             .setSettledHeight(group.checkpoints.getSettled().getHeight())
@@ -80,6 +81,12 @@ public final class OrderQueries {
     }
 
     return status;
+  }
+
+  private static long findWidelyReportedHeight(ClusterState state, GroupState group) {
+    int maxFaulty = state.roster.getMaxFaulty();
+    return group.findReportedHeight(
+        Math.min(maxFaulty + 1, group.countHolders(/* height= */ 0) - maxFaulty));
   }
 
   private static long findRenumberedHeight(ClusterState state, GroupState group) {

@@ -427,9 +427,10 @@ public final class Ordering {
       return false;
     }
     int witnessCount = state.roster.getActiveDomains().size() / 2 + 1 - state.roster.getMaxFaulty();
-    int uncertifiedCount =
-        group.checkpoints.pending.tailMap(group.checkpoints.getLatestHeight(), false).size();
-    return (group.checkpoints.pending.size() >= MAX_UNTHROTTLED_PENDING
+    var awaited = Candidates.selectAwaitedCheckpoints(state, group);
+    long uncertifiedCount =
+        awaited.stream().filter(height -> height > group.checkpoints.getLatestHeight()).count();
+    return (awaited.size() >= MAX_UNTHROTTLED_PENDING
             && elapsedMs < PENDING_INTERVAL_MS / witnessCount)
         || (uncertifiedCount >= MAX_UNTHROTTLED_UNCERTIFIED && elapsedMs < UNCERTIFIED_INTERVAL_MS);
   }

@@ -5,6 +5,7 @@ import io.cordon.cluster.proto.CandidateRecord.State;
 import io.cordon.protocol.ProtocolFeature;
 import io.cordon.protocol.proto.LearnerChange;
 import io.cordon.protocol.proto.ManagementRecord;
+import java.util.Set;
 
 /**
  * The transitions between the states of a candidate. A candidate in any state can be cancelled.
@@ -79,6 +80,18 @@ public final class Candidates {
     }
     return learnerCount > 0
         && group.members.size() + learnerCount >= state.roster.getMaxFaulty() + group.getQuorum();
+  }
+
+  /**
+   * Returns the heights of the pending checkpoints that slow the shard. If it has a correct quorum,
+   * those are the ones that more than f holders have yet to report, so f domains cannot slow it.
+   */
+  public static Set<Long> selectAwaitedCheckpoints(ClusterState state, GroupState group) {
+    if (!hasCorrectQuorum(state, group)) {
+      return group.checkpoints.pending.keySet();
+    }
+    int holderCount = group.countHolders(/* height= */ 0) - state.roster.getMaxFaulty();
+    return group.checkpoints.pending.tailMap(group.findReportedHeight(holderCount), false).keySet();
   }
 
   /**

@@ -301,6 +301,16 @@ public final class GroupState {
     return domains.cardinality();
   }
 
+  /** Returns the last pending checkpoint that {@code holderCount} holders have reported, or 0. */
+  public long findReportedHeight(int holderCount) {
+    for (long height : checkpoints.pending.descendingKeySet()) {
+      if (countHolders(height) >= holderCount) {
+        return height;
+      }
+    }
+    return 0;
+  }
+
   /** Returns the loss by operator changes that no settled checkpoint has repaired yet. */
   public RedundancyLoss getUnsettledLoss() {
     return checkpoints.getSettled().getHeight() > placement.getRedundancyLossHeight()

@@ -78,7 +78,8 @@ public final class Complaints {
     member.blockingComplaints.set(domain);
     int complaintCount = state.roster.countActiveDomains(member.blockingComplaints);
     boolean blocking =
-        complaintCount > state.roster.getMaxFaulty() && 2 * complaintCount > countHeardDomains();
+        complaintCount > state.roster.getMaxFaulty()
+            && isHeardMajority(member.blockingComplaints, collectHeardDomains());
     state.changes.placementRequired |= blocking && !member.blocking;
     member.blocking = blocking;
   }
@@ -92,17 +93,28 @@ public final class Complaints {
     }
   }
 
-  private int countHeardDomains() {
-    int heardCount = 0;
+  private BitSet collectHeardDomains() {
+    BitSet heardDomains = new BitSet();
     for (int domain : state.roster.getActiveDomains()) {
-      heardCount +=
-          state.domains.get(domain).getSilent()
-                  || isLagging(domain)
-                  || state.isQuarantinedDomain(domain)
-              ? 0
-              : 1;
+      heardDomains.set(
+          domain,
+          !state.domains.get(domain).getSilent()
+              && !isLagging(domain)
+              && !state.isQuarantinedDomain(domain));
     }
-    return heardCount;
+    return heardDomains;
+  }
+
+  /**
+   * Only heard complainants count. Otherwise f domains could complain and fall silent, and one
+   * correct witness would complete their majority.
+   */
+  private boolean isHeardMajority(BitSet complainants, BitSet heardDomains) {
+    BitSet counted = (BitSet) complainants.clone();
+    if (state.isEnabled(ProtocolFeature.SUBSTITUTION)) {
+      counted.and(heardDomains);
+    }
+    return 2 * state.roster.countActiveDomains(counted) > heardDomains.cardinality();
   }
 
   /** Only members complain, because no witness can see whose signatures reach a proposer. */
@@ -188,7 +200,7 @@ public final class Complaints {
   public void updateLevels() {
     BitSet activeDomains = new BitSet();
     state.roster.getActiveDomains().forEach(activeDomains::set);
-    int heardDomainCount = countHeardDomains();
+    BitSet heardDomains = collectHeardDomains();
     BitSet withholdingHosts = findWithholdingHosts(activeDomains);
     BitSet domains = new BitSet();
     for (GroupState group : state.groups) {
@@ -203,7 +215,7 @@ public final class Complaints {
         ComplaintLevel level =
             withholdingHosts.get(member.host) && !domains.isEmpty()
                 ? ComplaintLevel.PURGATORY
-                : computeLevel(complaintCount, domains.cardinality(), heardDomainCount);
+                : computeLevel(member, complaintCount, domains.cardinality(), heardDomains);
         if (state.changes.update.hasMembership() && !member.complaintLevel.isAtLeast(level)) {
           // The member may have recovered long ago. Witnesses that still find it late complain
           // again.
@@ -359,14 +371,14 @@ public final class Complaints {
   }
 
   private ComplaintLevel computeLevel(
-      int complaintCount, int withholdingCount, int heardDomainCount) {
+      MemberState member, int complaintCount, int withholdingCount, BitSet heardDomains) {
     if (complaintCount <= state.roster.getMaxFaulty()) {
       return ComplaintLevel.NONE;
     }
     if (isMajority(withholdingCount)) {
       return ComplaintLevel.PURGATORY;
     }
-    return 2 * complaintCount > heardDomainCount
+    return isHeardMajority(member.getComplainants(), heardDomains)
         ? ComplaintLevel.DISPLACE
         : ComplaintLevel.SUBSTITUTE;
   }

@@ -179,7 +179,7 @@ final class Probe {
    * can fetch it from them.
    */
   long getReplyOverdueMs(long extensionMs) {
-    long excessMs = getExcessMs(extensionMs);
+    long excessMs = Math.max(0, extensionMs - clock.getGapAllowanceMs());
     long overdueMs = 0;
     for (VoteItem item : votes.values()) {
       overdueMs = Math.max(overdueMs, clock.getRecordOverdueMs(item.start().addTime(excessMs)));
@@ -194,13 +194,12 @@ final class Probe {
    * Returns whether the member lacks a vote for one of {@code batchDigests} beyond its allowance.
    * The proposer on {@code localHost} has waited for the stall delay, and so adds only a margin.
    */
-  boolean lacksVote(Set<ByteString> batchDigests, long extensionMs, int localHost) {
+  boolean lacksVote(Set<ByteString> batchDigests, int localHost) {
     for (ByteString digest : batchDigests) {
       if (votes.get(digest) instanceof VoteItem item) {
-        ProbeClock.Instant start = item.start().addTime(getExcessMs(extensionMs));
         if (item.requesterHost() == localHost
-            ? clock.getAgeMs(start) >= clock.getVoteMarginMs()
-            : clock.isRecordLate(start)) {
+            ? clock.getAgeMs(item.start()) >= clock.getVoteMarginMs()
+            : clock.isRecordLate(item.start())) {
           return true;
         }
       }
@@ -209,13 +208,20 @@ final class Probe {
   }
 
   /** Returns whether a header has been demanded for longer than its margin. */
-  boolean lacksHeader(long extensionMs) {
-    long marginMs = clock.getHeaderMarginMs() + getExcessMs(extensionMs);
-    return headers.values().stream().anyMatch(item -> clock.getAgeMs(item.start()) > marginMs);
+  boolean lacksHeader() {
+    return headers.values().stream()
+        .anyMatch(item -> clock.getAgeMs(item.start()) > clock.getHeaderMarginMs());
   }
 
-  private long getExcessMs(long extensionMs) {
-    return Math.max(0, extensionMs - clock.getGapAllowanceMs());
+  /**
+   * Returns whether the report is late for a checkpoint that other holders have reported and that
+   * is not certified. No backlog or gap excuses that.
+   */
+  boolean delaysCertification(ShardStatus status) {
+    return reportStart != null
+        && reportHeight > status.getCertifiedHeight()
+        && reportHeight <= status.getWidelyReportedHeight()
+        && clock.isRecordLate(reportStart.addTime(clock.getReportAllowanceMs()));
   }
 
   /**

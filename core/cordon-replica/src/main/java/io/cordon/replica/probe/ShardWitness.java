@@ -221,7 +221,9 @@ final class ShardWitness {
         sendDemand(member.getMember(), probe.takeDemand());
         long extensionMs = getExtensionMs(member, status);
         long reportOverdueMs = probe.getReportOverdueMs(member, extensionMs);
-        delay = reportOverdueMs > 0 && delay != Delay.VOTE ? Delay.REPORT : delay;
+        if (delay != Delay.VOTE && (reportOverdueMs > 0 || probe.delaysCertification(status))) {
+          delay = Delay.REPORT;
+        }
         overdueMs = Math.max(overdueMs, reportOverdueMs);
         overdueMs = Math.max(overdueMs, blocked ? probe.getReplyOverdueMs(extensionMs) : 0);
         // A complaint about a late domain's member has no effect, so the probe only relays.
@@ -242,7 +244,7 @@ final class ShardWitness {
   /**
    * Returns the delays of votes and headers by replica id, if the other members are no quorum. A
    * vote counts only once f + 1 holders have cast it, or all but f, so that a load which slows
-   * every holder substitutes none.
+   * every holder substitutes none. No gap excuses them, because the group needs these members.
    */
   private Map<Long, Delay> findDelays(ShardStatus status) {
     int maxFaulty = context.getRoster().getMaxFaulty();
@@ -258,10 +260,9 @@ final class ShardWitness {
     for (MemberStatus member : status.getMembersList()) {
       long replicaId = member.getMember().getReplicaId();
       Probe probe = probesByReplica.get(replicaId);
-      long extensionMs = getExtensionMs(member, status);
-      if (probe != null && probe.lacksVote(batchDigests, extensionMs, context.host().host())) {
+      if (probe != null && probe.lacksVote(batchDigests, context.host().host())) {
         delays.put(replicaId, Delay.VOTE);
-      } else if (probe != null && probe.lacksHeader(extensionMs)) {
+      } else if (probe != null && probe.lacksHeader()) {
         delays.put(replicaId, Delay.HEADER);
       } else if (!delaysRequests(member)) {
         promptCount++;
