@@ -53,6 +53,19 @@ Simulated seconds with 40 domains, rounds of 50 ms and one seed. The changes wer
   complained would have been simpler, but hostile ones could then pass better ranks.
 - Polling at once for every new probe failed two tests without learners, so only shards with learners do it.
 
+## On 400 machines
+
+These are single trials with 10 million prescriptions, of a build with these changes and others.
+
+| trial | result |
+|---|---|
+| `silent` from 13 domains, for 20 s | None of 400,071 requests failed. The longest outage was 1.6 s, and the last replacement took 6.9 s. |
+| A lost domain and a liar | None failed, with 4 further substitutions and no sanction of a correct host |
+| Four starts | No complaint led to a purgatory. In one, a domain's cold standbys needed 21 s to elect a validator, and it entered purgatory as silent. |
+
+For the last case, a domain of a cluster with listed shards now counts as lagging for up to a minute after a start. That has run only
+in tests of the state machine and in the simulator.
+
 ## What remains
 
 - Members that answer within the margins keep their gain. A correct member that a hostile proposer starves looks the same, so
@@ -60,4 +73,5 @@ Simulated seconds with 40 domains, rounds of 50 ms and one seed. The changes wer
   members.
 - A majority of witnesses can be f hostile ones and non-holders, which have no copy to compare with. An overloaded member can
   then be substituted although all correct holders are as slow.
-- A validator that sends nothing for 4 s still puts its domain in purgatory, also at a slow start.
+- A validator that has started quickly, and then sends nothing for 4 s, still puts its domain in purgatory. So does a host that
+  sends no heartbeat by the end of the grace period.

@@ -327,6 +327,27 @@ class SubstitutionTest {
     assertThat(getGroup().getSettledHeight()).isGreaterThan(settledHeight);
   }
 
+  @ParameterizedTest
+  @CsvSource({"25000, 49000", "70000, 60000"})
+  void aDomainThatStartsLateIsSubstitutedAndConvictedOnlyAfterAMinute(long startMs, long safeMs) {
+    driver =
+        new LogDriver(TestCluster.newBuilder().setDomains(13, 1).setObjects(2, 7).setShardCount(1));
+    Member late = driver.getMembers(0).getFirst();
+    driver.silentDomains.add(late.getDomain());
+    driver.runFor(21_000);
+    assertThat(driver.getRemovalCauses()).containsExactly(Cause.CAUSE_SUBSTITUTED);
+
+    if (startMs < safeMs) {
+      driver.runFor(startMs - 21_000);
+      driver.silentDomains.clear();
+      driver.applyCommit();
+      driver.silentDomains.add(late.getDomain());
+    }
+    driver.runUntil(() -> !driver.getPurgatoryHosts().isEmpty(), 40_000);
+
+    assertThat(driver.clusterState.getActiveTimeMs()).isBetween(safeMs, safeMs + 2_500);
+  }
+
   private void runLoad(int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       driver.orderBatch(0);

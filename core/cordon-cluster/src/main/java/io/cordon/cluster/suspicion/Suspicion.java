@@ -6,6 +6,7 @@ import io.cordon.cluster.proto.DomainRecord;
 import io.cordon.cluster.proto.HostRecord;
 import io.cordon.cluster.proto.ProgressRecord;
 import io.cordon.cluster.proto.RoundSample;
+import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
 import io.cordon.cluster.state.DomainBlock;
 import io.cordon.cluster.state.GroupState;
@@ -25,6 +26,9 @@ import java.util.List;
 public final class Suspicion {
   /** Blocks this many rounds above the commit that ends a stall may have been signed before it. */
   private static final int PRE_STALL_ROUNDS = 2;
+
+  /** Cold standbys on slow machines have needed over 20 s to elect a validator that keeps up. */
+  private static final int START_GRACE_PERIODS = 3;
 
   private final ClusterState state;
   private final Timeouts timeouts;
@@ -61,6 +65,10 @@ public final class Suspicion {
       progress.setFirstResumedRound(progress.getHighestRound() + PRE_STALL_ROUNDS + 1);
       state.domains.forEach(domain -> domain.setGraceEndMs(graceEndMs));
     }
+    if (gapMs >= timeouts.longStallMs && state.cluster.hasObjectDirectories()) {
+      progress.setStartMs(state.getActiveMs());
+      state.domains.forEach(DomainRecord.Builder::clearFirstHeardMs);
+    }
     if (gapMs >= timeouts.longStallMs) {
       state.hosts.forEach(host -> host.setGraceEndMs(graceEndMs));
       for (GroupState group : state.groups) {
@@ -91,6 +99,9 @@ public final class Suspicion {
           .setLagging(false)
           .clearCatchUpReporters()
           .setGraceEndMs(shortenGrace(domain.getGraceEndMs()));
+      if (!domain.hasFirstHeardMs() && state.cluster.hasObjectDirectories()) {
+        domain.setFirstHeardMs(nowMs);
+      }
     }
     domain.setLastBlockMs(nowMs);
     if (block.equivocation()) {
@@ -270,7 +281,7 @@ public final class Suspicion {
     for (int domain : state.roster.getActiveDomains()) {
       DomainRecord.Builder record = state.domains.get(domain);
       if (!record.getSilent() && nowMs >= computeSilenceDeadlineMs(record)) {
-        boolean catchingUp = nowMs < record.getCatchUpEndMs();
+        boolean catchingUp = nowMs < record.getCatchUpEndMs() || mayBeStarting(record);
         record.setLagging(catchingUp).setSilent(!catchingUp);
         if (!catchingUp) {
           convictSilentHosts(state.roster.getActiveHosts(domain), Cause.CAUSE_DOMAIN_SILENT);
@@ -290,6 +301,22 @@ public final class Suspicion {
               .toList(),
           Cause.CAUSE_HOST_SILENT);
     }
+  }
+
+  /**
+   * Returns whether the silent {@code domain} may only be slow to start, and learners can
+   * substitute for it. A purgatory would cost a transfer of each of its listed shards. Once heard,
+   * a domain gets as long again as it has needed.
+   */
+  private boolean mayBeStarting(DomainRecord.Builder domain) {
+    long startMs = state.progress.getStartMs();
+    long durationMs = START_GRACE_PERIODS * timeouts.graceMs;
+    if (domain.hasFirstHeardMs()) {
+      durationMs = Math.min(durationMs, 2 * (domain.getFirstHeardMs() - startMs));
+    }
+    return state.cluster.hasObjectDirectories()
+        && state.getActiveMs() < startMs + durationMs
+        && state.groups.stream().allMatch(group -> Candidates.hasCorrectQuorum(state, group));
   }
 
   /** Rounds start again, and each domain gets at least half a timeout to reach the new epoch. */
