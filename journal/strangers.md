@@ -79,7 +79,8 @@ With 700 clients of one address in one process on two cores, and seven managers 
 | d5710d06 | 668 | 640 | 640 |
 | 37986c36, before the cheaper state query | 614 | 0 | 3 |
 
-With all four cores shared, the clients' 700 threads starved the managers, and neither build recovered.
+With all four cores shared, the clients' 700 threads starved the managers, and neither build recovered. Nor did 1,000 clients on two cores at 58f94004, even
+with an address each. **So the whole path is unconfirmed at that size.** `ConnectionStormTest` connects 1,224 clients of one address to one transport at their first dial.
 
 ## Open
 
