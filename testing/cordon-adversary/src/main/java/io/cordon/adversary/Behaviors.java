@@ -73,10 +73,10 @@ public final class Behaviors {
               "exploit-margins",
               attack ->
                   chainBehaviors(
-                      new DelayReportsBehavior(attack),
+                      new AttractRequestsBehavior(attack),
                       new DelayRepliesBehavior(attack),
                       createLongRounds(attack)),
-              "reports_delayed",
+              "requests_delayed",
               "messages_delayed",
               "requests_forged"),
           defineBehavior("split-bundles", SplitBundlesBehavior::new, "bundles_split"),
