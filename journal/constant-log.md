@@ -61,3 +61,8 @@ measurement and not the product, and later figures include it.
 
 1. With shorter pauses, rotating proposers and quotas for strangers, what remain of the latency and of the failures under attack?
 2. Is 70% still the best target for a validator's event loop?
+
+## Third trials
+
+With 100 million prescriptions: do the targets hold for the main job, `mixed`, a flood with a liar, the strongest new attack, a minute at 60,000 requests/s,
+and a site's loss and return?
