@@ -105,3 +105,30 @@ One trial each, with 10 million prescriptions. The second build has the first ro
 
 Each end of a slot added a whole batch where the model had half of one, probably because clients' clocks and packets overlap by about 15 ms. So a slot now has up to 160 requests, and
 lasts 128 ms up to 1,250 requests/s.
+
+The main job then failed no request, at a median of 194 ms and a p99 of 489. A ramp failed none up to 60,000 requests/s, where the earlier build failed from 45,000. At that rate a host executed 190
+batches a second, and the median proposer was 77% busy. At 70,000, 19,012 of the 130,231 failures were refusals by the twelve load machines' own clients.
+
+## High rates
+
+One simulated shard in 13 domains gets 3,600 requests/s from the start, and 5,500 after 14 s.
+
+| change | failed | batches a second | median and p99 at 4,300/s, ms |
+|---|---|---|---|
+| None | 11,599 | 65 to 130 | |
+| Rotation starts at once at 1,000/s, and also while members refuse requests | 0 | 86 | 222; 398 |
+| Slots of at least 32 ms, not 16 | 0 | 62 | 296; 496 |
+| Above 70% busy, a batch collects requests for 40 ms | 0 | 51 | 340; 551 |
+
+Without the first change, the one initial proposer was saturated before its rate was reported. Clients then saturated one member after another, saw a quorum of refusals, and never spread, on hosts that were half idle.
+
+**The last two have no gain in the model,** which charges a batch only its messages; at 5,500/s their medians were 429 and 415 ms against 553. They are kept because on machines a batch also costs a Merkle update
+on every copy, 28 votes on every standby, and a packet and signatures in every client.
+
+## Not built
+
+| idea | reason |
+|---|---|
+| Only the needed holders send headers | It saves 11 of a batch's 54 messages, about 2% of the hosts' work by the counts above. A receipt would wait for the 15th of 17 holders in place of the 15th of 28, and the others' lies would show only at checkpoints. Proposers already verify only the signatures that a receipt needs. |
+| Larger steps for the holders that are not needed | Witnesses judge members against the learners' votes, and an attack needs all 15 correct holders at once |
+| Moving the hottest copyset's second shard | Every replica host has two shards, so only standbys have room. Moves run in one domain at a time, which is 28 transfers of 1.5 GB in sequence. |

@@ -68,6 +68,7 @@ public final class ClientCore {
   private long lastCallId = -1;
   private long lastFailureSweepMs = Long.MIN_VALUE / 2;
   private boolean sweepScheduled;
+  private boolean hasUnsweptFailure;
 
   /** Creates a core for a simulation: its session keys come from the environment's generator. */
   public ClientCore(ClusterIdentity cluster, ClientOptions options, ClientEnvironment environment) {
@@ -91,7 +92,7 @@ public final class ClientCore {
     this.environment = environment;
     hedging = new HedgePolicy(environment.getMonotonicTimeMs());
     pushback = new Pushback(environment.getMonotonicTimeMs());
-    tracker = new StateTracker(cluster, environment, health, this::sweepRequests);
+    tracker = new StateTracker(cluster, environment, health, () -> sweepRequests(0));
     proposers = new ProposerSelector(health, tracker::listFreeLearners);
     retries =
         new RetryPolicy(
@@ -232,9 +233,10 @@ public final class ClientCore {
     long nowMs = environment.getMonotonicTimeMs();
     health.recordDisconnect(host, nowMs);
     tracker.onConnectionFailure(host);
+    hasUnsweptFailure = true;
     if (nowMs - lastFailureSweepMs >= SWEEP_INTERVAL_MS) {
       lastFailureSweepMs = nowMs;
-      sweepRequests();
+      sweepRequests(0);
     }
   }
 
@@ -261,16 +263,19 @@ public final class ClientCore {
             MAX_SWEEP_INTERVAL_MS),
         () -> {
           sweepScheduled = false;
-          sweepRequests();
+          sweepRequests(hasUnsweptFailure ? 0 : hedging.getUnprovenHedgeDelayMs());
           scheduleSweep();
         });
   }
 
-  private void sweepRequests() {
+  /** Skips the requests that have waited for their last attempt for less than {@code minWaitMs}. */
+  private void sweepRequests(long minWaitMs) {
     long nowMs = environment.getMonotonicTimeMs();
-    for (PendingRequest pending : new ArrayList<>(pendingRequests.values())) {
-      advanceRequest(pending, nowMs);
-    }
+    hasUnsweptFailure = false;
+    pendingRequests.values().stream()
+        .filter(pending -> !pending.isWaitingBriefly(minWaitMs, nowMs))
+        .toList()
+        .forEach(pending -> advanceRequest(pending, nowMs));
   }
 
   private void advanceRequest(PendingRequest pending, long nowMs) {

@@ -129,6 +129,13 @@ final class PendingRequest {
     return latest;
   }
 
+  /** Returns whether neither the timeout nor a hedge delay of {@code minDelayMs} can be due. */
+  boolean isWaitingBriefly(long minDelayMs, long nowMs) {
+    return lastAttempt != null
+        && lastAttempt.progress == Progress.WAITING
+        && nowMs < Math.min(expiryMs, lastAttempt.lastSendMs + minDelayMs);
+  }
+
   /** A request that one queue has shed does not start another. */
   Admission getFailoverAdmission() {
     return refusedQueueing && shedReason == RefusalReason.REFUSAL_REASON_OVERLOADED

@@ -26,7 +26,7 @@ final class ProposerRotation {
   private static final long MAX_SLOT_MS = 128;
 
   /** Each slot adds a batch. */
-  private static final long MIN_SLOT_MS = 16;
+  private static final long MIN_SLOT_MS = 32;
 
   /** A suspected host keeps this much of its weight, because a slow log makes every host slow. */
   private static final double SUSPECTED_SHARE = 0.1;

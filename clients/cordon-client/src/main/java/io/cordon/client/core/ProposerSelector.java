@@ -233,7 +233,10 @@ final class ProposerSelector {
         : -1;
   }
 
-  /** In a {@code saturated} group, a further proposer would only start another queue. */
+  /**
+   * In a {@code saturated} group, a further fixed proposer would only start another queue. Rotation
+   * starts all the same, because at its rates the few proposers may be all that is saturated.
+   */
   void recordReceipt(Receipt receipt, int host, boolean saturated, long sendMs, long nowMs) {
     if (nowMs >= nextDecayMs) {
       nextDecayMs = nowMs + RECEIPT_HALF_LIFE_MS;
@@ -252,15 +255,14 @@ final class ProposerSelector {
     }
     if (entry.rate.updateEstimate(nowMs)) {
       int neededCount = 1 + entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER;
-      int usefulCount = saturated ? entry.proposerCount : countUsefulProposers(entry);
-      entry.proposerCount = Math.max(1, Math.min(neededCount, usefulCount));
-      if (!saturated) {
-        setRotating(
-            header.getShard(),
-            entry.proposerCount >= MIN_ROTATING_PROPOSERS
-                && nowMs - entry.endorserReceiptMs >= ENDORSER_MEMORY_MS
-                && usefulCount == entry.rankedHosts.size());
-      }
+      int usefulCount = countUsefulProposers(entry);
+      entry.proposerCount =
+          Math.max(1, Math.min(neededCount, saturated ? entry.proposerCount : usefulCount));
+      setRotating(
+          header.getShard(),
+          Math.min(neededCount, usefulCount) >= MIN_ROTATING_PROPOSERS
+              && usefulCount == entry.rankedHosts.size()
+              && nowMs - entry.endorserReceiptMs >= ENDORSER_MEMORY_MS);
     }
     if (!entry.rankedHosts.contains(host)) {
       entry.answeringLearner = host;

@@ -10,6 +10,9 @@ import java.util.Map;
 final class RequestRate {
   private static final long WINDOW_MS = 2_000;
 
+  /** A rise to this rate ends the window, because one proposer may not last until its end. */
+  private static final int URGENT_REQUESTS_PER_SECOND = 1_000;
+
   private final Map<Integer, Integer> ratesByHost = new HashMap<>();
   private long windowEndMs = Long.MIN_VALUE;
   private int requestsPerSecond;
@@ -17,6 +20,10 @@ final class RequestRate {
   /** {@code reportedRate} is untrusted. */
   void recordReport(int host, int reportedRate) {
     ratesByHost.put(host, Math.max(0, reportedRate));
+    if (reportedRate >= URGENT_REQUESTS_PER_SECOND
+        && requestsPerSecond < URGENT_REQUESTS_PER_SECOND / 2) {
+      windowEndMs = Long.MIN_VALUE;
+    }
   }
 
   /** Returns whether a window has ended, and given a new estimate. */

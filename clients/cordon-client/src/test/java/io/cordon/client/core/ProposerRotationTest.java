@@ -33,7 +33,7 @@ class ProposerRotationTest {
   void aHigherRateShortensTheSlots() {
     assertThat(countSlotsIn1024Ms(1_000)).isEqualTo(8);
     assertThat(countSlotsIn1024Ms(2_000)).isEqualTo(16);
-    assertThat(countSlotsIn1024Ms(Integer.MAX_VALUE)).isEqualTo(64);
+    assertThat(countSlotsIn1024Ms(Integer.MAX_VALUE)).isEqualTo(32);
   }
 
   @Test

@@ -21,11 +21,20 @@ class ProposerSelectorTest {
   private boolean saturated;
 
   @Test
-  void aSaturatedGroupGetsNoFurtherProposer() {
+  void aSaturatedGroupGetsNoFurtherFixedProposer() {
     assertThat(countProposers()).isEqualTo(1);
     saturated = true;
-    recordReceipts(700, 8_000);
+    recordReceipts(400, 8_000);
     assertThat(countProposers()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuddenHighRateStartsTheRotationAtOnceEvenInASaturatedGroup() {
+    assertThat(countProposers()).isEqualTo(1);
+    saturated = true;
+    recordReceipts(10, 100);
+    recordReceipts(1_000, 100);
+    assertThat(selector.isRotating(0)).isTrue();
   }
 
   @Test

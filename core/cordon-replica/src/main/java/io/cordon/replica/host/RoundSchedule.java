@@ -21,6 +21,9 @@ public final class RoundSchedule {
   /** A proposer whose turn has begun sends this many further bundles in successive rounds. */
   private static final int BURST_BUNDLES = 6;
 
+  private static final int LOADED_BUSY_PERCENT = 70;
+  private static final long LOADED_BATCH_AGE_MS = 40;
+
   private static final long MIN_SYNC_LEAD_MS = 3;
   private static final double SYNC_SAMPLE_WEIGHT = 0.125;
 
@@ -92,6 +95,17 @@ public final class RoundSchedule {
     return context.getNowMs() + delayMs < lastProposalMs + roundMs / 2
         ? delayMs + roundMs
         : delayMs;
+  }
+
+  /**
+   * Returns {@code delayMs}, plus whole rounds if the host has little idle time. The batch, whose
+   * oldest call has waited {@code waitMs}, then takes most of a rotating proposer's slot.
+   */
+  public long extendForLoad(long delayMs, long waitMs) {
+    long missingMs = LOADED_BATCH_AGE_MS - waitMs - delayMs;
+    return missingMs <= 0 || context.load.getBusyPercent() < LOADED_BUSY_PERCENT
+        ? delayMs
+        : delayMs + Math.ceilDiv(missingMs, getRoundMs()) * getRoundMs();
   }
 
   /**

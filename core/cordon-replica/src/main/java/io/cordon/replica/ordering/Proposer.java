@@ -320,12 +320,15 @@ public final class Proposer {
       return 0;
     }
     long delayMs = context.schedule.getProposalDelayMs(lastProposalMs);
+    if (shared) {
+      return context.schedule.extendForLoad(delayMs, calls.getWaitMs(context.getNowMs()));
+    }
     long intervalMs =
         Math.max(
             INTERVAL_PER_UNORDERED_BATCH_MS,
             context.feed.getRoundIntervalMs() / UNORDERED_BATCHES_PER_ROUND);
     long limitMs = lastProposalMs + intervalMs * unorderedBatches.size() - context.getNowMs();
-    return shared ? delayMs : Math.min(limitMs, delayMs);
+    return Math.min(limitMs, delayMs);
   }
 
   private void proposeDueBatches() {
