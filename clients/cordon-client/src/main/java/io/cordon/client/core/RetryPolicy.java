@@ -23,11 +23,6 @@ final class RetryPolicy {
   /** From this age, a request that is presumed lost is sent again before any hedge. */
   private static final long RETRY_DELAY_MS = 2_000;
 
-  /**
-   * From this age, a repeat may be the last, so it goes to a host that answered a later request.
-   */
-  private static final long PROVEN_HOST_AGE_MS = 1_000;
-
   /** The next attempt of a request. */
   record Send(int host, Admission admission) {
     Send(int host) {
@@ -341,8 +336,8 @@ final class RetryPolicy {
   }
 
   /**
-   * Returns the host that is getting the shard's new requests, unless the shard may be overloaded.
-   * A repeat adds no batch and starts no queue there, so that host need not be idle.
+   * Returns the slot's best host, if possible one that has answered a later request, unless the
+   * shard may be overloaded. It proposes for the shard anyway, so it need not be idle.
    */
   private OptionalInt findNextOwner(PendingRequest pending, View view, long nowMs) {
     if (pushback.isShedding(pending.shard, nowMs)
@@ -355,12 +350,8 @@ final class RetryPolicy {
                 || (health.isSuspected(host) && !health.isDelivering(host, nowMs));
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     OptionalInt provenHost =
-        nowMs - firstSendMs < PROVEN_HOST_AGE_MS
-            ? OptionalInt.empty()
-            : proposers.findSlotOwner(
-                view,
-                isExcluded.or(host -> !health.hasAnsweredLaterCall(host, firstSendMs)),
-                nowMs);
+        proposers.findSlotOwner(
+            view, isExcluded.or(host -> !health.hasAnsweredLaterCall(host, firstSendMs)), nowMs);
     return provenHost.isPresent() ? provenHost : proposers.findSlotOwner(view, isExcluded, nowMs);
   }
 
