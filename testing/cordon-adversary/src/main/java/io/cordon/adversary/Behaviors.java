@@ -37,6 +37,7 @@ public final class Behaviors {
           "delay-reports",
           "drop-requests",
           "exploit-margins",
+          "false-rates",
           "feign-overtaken",
           "lengthen-rounds",
           "shorten-rounds",
@@ -60,6 +61,7 @@ public final class Behaviors {
           defineBehavior("delay-replies", DelayRepliesBehavior::new, "messages_delayed"),
           defineBehavior("delay-reports", DelayReportsBehavior::new, "reports_delayed"),
           defineBehavior("drop-requests", DropRequestsBehavior::new, "requests_dropped"),
+          defineBehavior("false-rates", FalseRatesBehavior::new, "rates_forged"),
           defineBehavior("feign-overtaken", FeignOvertakenBehavior::new, "gaps_feigned"),
           defineBehavior("withhold-in-turn", WithholdInTurnBehavior::new, "frames_altered"),
           defineBehavior(

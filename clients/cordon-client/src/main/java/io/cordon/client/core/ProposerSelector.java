@@ -253,6 +253,7 @@ final class ProposerSelector {
       entry.endorserReceiptMs = nowMs;
       setRotating(header.getShard(), false);
     }
+    entry.rate.acceptReport(host);
     if (entry.rate.updateEstimate(nowMs)) {
       int neededCount = 1 + entry.rate.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_PROPOSER;
       int usefulCount = countUsefulProposers(entry);

@@ -14,12 +14,24 @@ final class RequestRate {
   private static final int URGENT_REQUESTS_PER_SECOND = 1_000;
 
   private final Map<Integer, Integer> ratesByHost = new HashMap<>();
+
+  /** The reports of the hosts that have returned a valid receipt in this window. */
+  private final Map<Integer, Integer> ratesByProposer = new HashMap<>();
+
   private long windowEndMs = Long.MIN_VALUE;
   private int requestsPerSecond;
 
   /** {@code reportedRate} is untrusted. */
   void recordReport(int host, int reportedRate) {
     ratesByHost.put(host, Math.max(0, reportedRate));
+  }
+
+  /** Counts the last report of {@code host}, whose receipt is verified. Any host can send one. */
+  void acceptReport(int host) {
+    if (!(ratesByHost.get(host) instanceof Integer reportedRate)) {
+      return;
+    }
+    ratesByProposer.put(host, reportedRate);
     if (reportedRate >= URGENT_REQUESTS_PER_SECOND
         && requestsPerSecond < URGENT_REQUESTS_PER_SECOND / 2) {
       windowEndMs = Long.MIN_VALUE;
@@ -28,11 +40,12 @@ final class RequestRate {
 
   /** Returns whether a window has ended, and given a new estimate. */
   boolean updateEstimate(long nowMs) {
-    if (nowMs < windowEndMs || ratesByHost.isEmpty()) {
+    if (nowMs < windowEndMs || ratesByProposer.isEmpty()) {
       return false;
     }
-    requestsPerSecond = ratesByHost.values().stream().sorted().toList().get(ratesByHost.size() / 2);
-    ratesByHost.clear();
+    requestsPerSecond =
+        ratesByProposer.values().stream().sorted().toList().get(ratesByProposer.size() / 2);
+    ratesByProposer.clear();
     windowEndMs = nowMs + WINDOW_MS;
     return true;
   }

@@ -49,6 +49,20 @@ class ProposerSelectorTest {
   }
 
   @Test
+  void hostsWithoutAVerifiedReceiptCannotMergeABusyShard() {
+    startRotation();
+    ManagerMessage forged =
+        ManagerMessage.newBuilder().setReceipt(Receipt.getDefaultInstance()).build();
+
+    for (int second = 0; second < 4; second++) {
+      IntStream.range(100, 230).forEach(host -> selector.recordReports(host, forged, timeMs));
+      recordReceipts(700, 1_000);
+    }
+
+    assertThat(countProposers()).isEqualTo(view.getMembersCount() + LEARNERS.size());
+  }
+
+  @Test
   void aBusyShardHasOneProposerAtATime() {
     startRotation();
 
