@@ -53,12 +53,13 @@ final class AccusingDomain {
     this.domain = domain;
   }
 
+  void recordForgery(int host, long nowMs) {
+    invalidEvidenceHost = host;
+    previousInvalidMs = lastInvalidMs;
+    lastInvalidMs = nowMs;
+  }
+
   void endTurn(long nowMs, long pauseMs, boolean isHostile) {
-    if (isHostile && currentTurn != null) {
-      invalidEvidenceHost = currentTurn.host;
-      previousInvalidMs = lastInvalidMs;
-      lastInvalidMs = nowMs;
-    }
     currentTurn = null;
     eligibleAtMs = nowMs + pauseMs;
     if (isHostile) {

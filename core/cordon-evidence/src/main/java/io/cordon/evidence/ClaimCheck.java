@@ -19,10 +19,12 @@ import java.util.List;
 /**
  * The outcome of comparing delivered evidence with its claim.
  *
- * @param isHostile no correct accuser sends such evidence
+ * @param isHostile no correct accuser sends such evidence while the service is deterministic
+ * @param isForged no correct accuser sends such evidence, whatever the service does
  * @param evidence the canonical encoding, if the status is accepted
  */
-record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, long elapsedNs) {
+record ClaimCheck(
+    OfferStatus status, boolean isHostile, boolean isForged, ByteString evidence, long elapsedNs) {
   /** Runs off the event loop. */
   static ClaimCheck checkClaim(
       EvidenceVerifier verifier,
@@ -33,6 +35,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
     Corroboration claim = delivery.getClaim();
     WorkMeter meter = new WorkMeter();
     meter.addBytes(delivery.getEvidence().size());
+    boolean dependsOnService = false;
     try {
       Evidence evidence = EvidenceVerifier.parseAccusation(delivery.getEvidence());
       if (!MessageDigests.hashEvidence(evidence).equals(claim.getEvidenceDigest())) {
@@ -46,16 +49,17 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
           EvidenceVerifier.createClaim(evidence, chain.getRoster(), globalState.getRestartView());
       if (expected.hasOrderView()
           && Views.mayPrecedeRollback(globalState, expected.getOrderView())) {
-        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
+        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, meter);
       }
       if (Certificates.lacksActiveAttesters(expected, chain.getRoster())) {
         // A correct accuser can be in another epoch.
-        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
+        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, meter);
       }
       if (EvidenceVerifier.hasLegacyHeight(evidence.getWrongExecution())) {
-        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
+        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, meter);
       }
       verifier.checkServiceLimits(evidence.getWrongExecution());
+      dependsOnService = evidence.hasWrongExecution();
       Verdict verdict = verifier.verifyEvidence(evidence, chain, meter);
       if (evidence.hasOrderContradiction()) {
         checkAttestationCount(evidence.getOrderContradiction().getCertificate(), chain);
@@ -63,18 +67,27 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
       // A correct accuser can be in another epoch, or dispute a header whose state root is right.
       if (!claim.toBuilder().clearEvidenceDigest().clearWrongRoot().build().equals(expected.build())
           || (claim.hasWrongRoot() && !claim.getWrongRoot().equals(verdict.wrongRoot()))) {
-        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, false, meter);
+        return createFailure(OfferStatus.OFFER_STATUS_REJECTED, meter);
       }
       if (hasFutureView(evidence, groups)) {
         // This host's feed can lag behind the accuser's.
-        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
+        return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, meter);
       }
       return new ClaimCheck(
-          OfferStatus.OFFER_STATUS_ACCEPTED, false, evidence.toByteString(), meter.getElapsedNs());
+          OfferStatus.OFFER_STATUS_ACCEPTED,
+          false,
+          false,
+          evidence.toByteString(),
+          meter.getElapsedNs());
     } catch (InvalidMessageException e) {
-      return createFailure(OfferStatus.OFFER_STATUS_REJECTED, true, meter);
+      return new ClaimCheck(
+          OfferStatus.OFFER_STATUS_REJECTED,
+          true,
+          !dependsOnService,
+          ByteString.EMPTY,
+          meter.getElapsedNs());
     } catch (UndecidedException e) {
-      return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, false, meter);
+      return createFailure(OfferStatus.OFFER_STATUS_UNDECIDED, meter);
     }
   }
 
@@ -101,7 +114,7 @@ record ClaimCheck(OfferStatus status, boolean isHostile, ByteString evidence, lo
             .anyMatch(view -> Views.isFutureView(groups.get(shard), view));
   }
 
-  private static ClaimCheck createFailure(OfferStatus status, boolean isHostile, WorkMeter meter) {
-    return new ClaimCheck(status, isHostile, ByteString.EMPTY, meter.getElapsedNs());
+  private static ClaimCheck createFailure(OfferStatus status, WorkMeter meter) {
+    return new ClaimCheck(status, false, false, ByteString.EMPTY, meter.getElapsedNs());
   }
 }

@@ -102,6 +102,7 @@ final class VerificationQueue {
         RelayMessage decoded = Messages.parseMessage(RelayMessage.parser(), message);
         onDelivery(host, decoded.getDelivery(), message.size());
       } catch (InvalidMessageException e) {
+        source.recordForgery(host, context.getNowMs());
         endTurn(source, RelayContext.getTransferTimeMs(message.size()), true);
       }
     }
@@ -233,6 +234,9 @@ final class VerificationQueue {
       rejectedCounter.accept(1);
       pauseMs += turn.isOverdue ? source.recordTimeout() : 0;
       sendReply(turn.host, claim, check.status());
+    }
+    if (check.isForged()) {
+      source.recordForgery(turn.host, context.getNowMs());
     }
     endTurn(source, pauseMs, check.isHostile());
     startVerifications();
