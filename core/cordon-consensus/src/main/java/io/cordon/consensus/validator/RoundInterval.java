@@ -8,11 +8,10 @@ import java.util.Arrays;
  * validators would set the pace, and the others would fall behind until they count as silent.
  *
  * <p>Each validator requests the interval at which its event loop would be busy for {@link
- * #TARGET_BUSY_PERCENT} of the time, and all use the (f + 1)-th longest request, which hostile
- * domains cannot move outside the range of the correct ones. For a validator that is close to
- * saturation they extend it, to at most 4/3 of the median request. That limit does not follow the
- * (f + 1)-th request: hostile domains can make it that of the slowest validator, and longer rounds
- * raise every request, because some work is not per round. See journal/round-pacing.md.
+ * #TARGET_BUSY_PERCENT} of the time. All ignore the f + f / 4 longest requests and use the next,
+ * which hostile domains cannot move outside the range of the correct ones. For a validator that is
+ * close to saturation they extend it, to at most 4/3 of the (f + 1)-th shortest request. See
+ * journal/round-pacing.md.
  */
 public final class RoundInterval {
   static final int TARGET_BUSY_PERCENT = 70;
@@ -48,6 +47,9 @@ public final class RoundInterval {
   static final int MAX_BUSY_PERCENT = 90;
 
   private static final int WARM_UP_FACTOR = 3;
+
+  /** Beside f hostile requests, the slowest correct validator would otherwise set the pace. */
+  private static final int FAULTY_PER_OUTLIER = 4;
 
   /**
    * Each {@link #SAMPLE_INTERVAL_MS} closes this share of the gap to the request, so a request
@@ -124,11 +126,12 @@ public final class RoundInterval {
   void selectInterval(long[] requestsMs, int maxFaulty) {
     long[] sorted = requestsMs.clone();
     Arrays.sort(sorted);
-    long baseMs = sorted[sorted.length - 1 - maxFaulty];
+    long baseMs = sorted[sorted.length - 1 - maxFaulty - maxFaulty / FAULTY_PER_OUTLIER];
     longestRequestMs = sorted[sorted.length - 1];
     long slowestMs = longestRequestMs * TARGET_BUSY_PERCENT / MAX_BUSY_PERCENT;
-    long medianMs = sorted[(sorted.length - 1) / 2];
-    long neededMs = Math.max(baseMs, Math.min(slowestMs, medianMs * 4 / 3));
+    // Beside f long hostile requests, this is the median of the correct ones.
+    long typicalMs = sorted[maxFaulty];
+    long neededMs = Math.max(baseMs, Math.min(slowestMs, typicalMs * 4 / 3));
     intervalMs = Math.max(parameters.getRoundIntervalMs(), neededMs);
   }
 

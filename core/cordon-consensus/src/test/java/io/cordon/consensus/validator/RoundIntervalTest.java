@@ -71,13 +71,15 @@ class RoundIntervalTest {
     "1, 38, 30",
     "1, 4000000000, 40",
     "13, 4000000000, 40",
-    "14, 90, 90",
-    "14, 190, 190",
+    "16, 190, 40",
+    "17, 90, 90",
+    "17, 190, 190",
     "13, 0, 30",
-    "26, 0, 30",
-    "27, 0, 20"
+    "23, 0, 30",
+    "24, 0, 20"
   })
-  void thirteenOfFortyDomainsCanAddAtMostAThird(int count, long requestMs, long expectedMs) {
+  void thirteenHostileAndThreeSlowDomainsOfFortyAddAtMostAThird(
+      int count, long requestMs, long expectedMs) {
     long[] requestsMs = new long[40];
     Arrays.fill(requestsMs, 30);
     Arrays.fill(requestsMs, 0, count, requestMs);
@@ -105,19 +107,19 @@ class RoundIntervalTest {
   }
 
   @Test
-  void logSlowsDownWhileMoreThanFValidatorsAreBusy() {
+  void logSlowsDownWhileSixOfThirteenValidatorsAreBusy() {
     LogCluster cluster = new LogCluster(13, 1, 1).startCluster();
-    for (int host = 0; host < 4; host++) {
+    for (int host = 0; host < 5; host++) {
       cluster.getMachine(host).setBusyPercent(100);
     }
     cluster.runForMs(3_000);
     assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
 
-    cluster.getMachine(4).setBusyPercent(100);
+    cluster.getMachine(5).setBusyPercent(100);
     cluster.runForMs(3_000);
     assertThat(cluster.countCommits(1_000)).isBetween(24L, 27L);
 
-    cluster.getMachine(4).setBusyPercent(0);
+    cluster.getMachine(5).setBusyPercent(0);
     cluster.runForMs(5_000);
     assertThat(cluster.countCommits(1_000)).isBetween(48L, 51L);
   }
