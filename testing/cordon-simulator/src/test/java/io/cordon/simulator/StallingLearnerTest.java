@@ -2,7 +2,6 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Parameters;
@@ -111,9 +110,6 @@ class StallingLearnerTest {
 
   /** A hostile learner sends headers only to a member that has just sent it a query. */
   @Test
-  @ExpectedFailure(
-      reason = "Learners can tell a member's check from a request, and sign only for the check",
-      messagePattern = "proof bytes after 30 s")
   void learnersThatSignOnlyForChecksCauseProofsForAtMostThirtySeconds() {
     Map<List<Integer>, Long> queriedHeights = new HashMap<>();
     cluster.runSteps(

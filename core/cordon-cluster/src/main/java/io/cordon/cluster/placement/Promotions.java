@@ -4,6 +4,7 @@ import io.cordon.cluster.proto.CandidateRecord;
 import io.cordon.cluster.proto.CandidateRecord.State;
 import io.cordon.cluster.state.Candidates;
 import io.cordon.cluster.state.ClusterState;
+import io.cordon.cluster.state.ComplaintLevel;
 import io.cordon.cluster.state.GroupState;
 import io.cordon.cluster.state.MemberState;
 import io.cordon.protocol.ProtocolFeature;
@@ -387,6 +388,14 @@ final class Promotions {
       }
     }
     if (displaced != null
+        && displaced.uncappedLevel.isAtLeast(ComplaintLevel.DISPLACE)
+        && state.roster.getActiveHosts(displaced.domain).size() == 1
+        && viewChanges.canDemote(group, displaced)) {
+      // A late member stays a holder, unless another host of its domain could take its copy.
+      displaced.complaintLevel = ComplaintLevel.NONE;
+      ReturnBackoffs.recordSubstitution(state, group, displaced, /* blocking= */ true);
+      viewChanges.demoteMember(group, displaced, Cause.CAUSE_SUBSTITUTED);
+    } else if (displaced != null
         && !Demand.isLeaving(state, displaced)
         && state.getCopyCount(group) > group.placement.getTargetCount()
         && viewChanges.canDemote(group, displaced)) {
