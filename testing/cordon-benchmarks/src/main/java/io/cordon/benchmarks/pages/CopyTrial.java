@@ -22,7 +22,6 @@ import io.cordon.storage.PageCache;
 import io.cordon.storage.StateDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -152,7 +151,7 @@ public final class CopyTrial {
     Run run =
         new Run(SEED, ROUND_REQUESTS, agingRoundCount + MEASURED_S * 1_000 / ROUND_MS, ROUND_MS);
     double startDiskRatio = (double) pages.getFileBytes() / host.getStateBytes();
-    Thread compactor = Thread.ofPlatform().name("compaction").start(this::compactStores);
+    Thread.ofPlatform().name(TrialMeter.COMPACTION_THREAD).start(this::compactStores);
     for (int round = 1; round <= agingRoundCount; round++) {
       long logTimeMs = run.getLogTimeMs(round);
       host.runRound(
@@ -160,7 +159,7 @@ public final class CopyTrial {
           logTimeMs,
           /* syncsLog= */ round % AGING_ROUNDS_PER_SYNC == 0);
     }
-    String report = measureRounds(host, run, agingRoundCount + 1, compactor);
+    String report = measureRounds(host, run, agingRoundCount + 1);
     double stateBytes = (double) host.getStateBytes();
     System.out.printf(
         Locale.ROOT,
@@ -182,7 +181,7 @@ public final class CopyTrial {
         .getIdentity();
   }
 
-  private String measureRounds(CopyHost host, Run run, int firstRound, Thread compactor)
+  private String measureRounds(CopyHost host, Run run, int firstRound)
       throws IOException, InvalidMessageException {
     List<List<byte[]>> rounds = new ArrayList<>();
     for (int round = firstRound; round <= run.roundCount; round++) {
@@ -204,10 +203,9 @@ public final class CopyTrial {
       LockSupport.parkNanos(dueNs - System.nanoTime());
     }
     host.waitForVersions();
-    long compactionNs = ManagementFactory.getThreadMXBean().getThreadCpuTime(compactor.threadId());
+
     return meter.formatReport(
-            (long) rounds.size() * ROUND_REQUESTS,
-            compactionNs / 1e3 / run.roundCount / ROUND_REQUESTS)
+            (long) rounds.size() * ROUND_REQUESTS, (long) run.roundCount * ROUND_REQUESTS)
         + TrialMeter.formatPercentiles("round_ms", roundMs)
         + TrialMeter.formatPercentiles("version_ms", host.getVersionMs());
   }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
@@ -14,6 +15,11 @@ final class TrialMeter {
   /** Its time is not counted. */
   static final String EVICTION_THREAD = "eviction";
 
+  static final String COMPACTION_THREAD = "compaction";
+
+  /** A compaction pass and its syncs are rare, so these threads count from the process's start. */
+  private static final Set<String> WHOLE_RUN_THREADS = Set.of(COMPACTION_THREAD, "cordon-disk-syn");
+
   private final Map<String, Long> startCpuNsByThread = readCpuNsByThread();
   private final long startWrittenBytes = readProcessCounter("io", "wchar");
   private final long startReadCount = readProcessCounter("io", "syscr");
@@ -21,7 +27,7 @@ final class TrialMeter {
   TrialMeter() throws IOException {}
 
   /** The total omits the compilers, whose work ends after a few minutes, and a profiler. */
-  String formatReport(long requestCount, double compactionUs) throws IOException {
+  String formatReport(long requestCount, long totalRequestCount) throws IOException {
     long readCount = readProcessCounter("io", "syscr") - startReadCount;
     Map<String, Double> costsUs = new TreeMap<>();
     readCpuNsByThread()
@@ -29,8 +35,11 @@ final class TrialMeter {
             (name, cpuNs) ->
                 costsUs.put(
                     name,
-                    (cpuNs - startCpuNsByThread.getOrDefault(name, 0L)) / 1e3 / requestCount));
-    costsUs.put("compaction", compactionUs);
+                    WHOLE_RUN_THREADS.contains(name)
+                        ? cpuNs / 1e3 / totalRequestCount
+                        : (cpuNs - startCpuNsByThread.getOrDefault(name, 0L))
+                            / 1e3
+                            / requestCount));
     costsUs
         .keySet()
         .removeIf(
