@@ -10,7 +10,8 @@
  *       Subtree}, {@code NodePosition}, {@code Entry}, {@code KeyHash}, {@code TrieReader}, {@code
  *       TrieUpdate}, {@code StateBuilder}, {@code StateHashes}, {@code BigEndian}
  *   <li>States on disk: {@code StoredStates}, {@code PageStore}, {@code NodeRecord}, {@code
- *       NodeCache}, {@code StateScrubber}, {@code StateReadException}
+ *       PackedGroup}, {@code LoadedNodes}, {@code NodeCache}, {@code StateScrubber}, {@code
+ *       StateReadException}
  *   <li>Proofs and transfers: {@code ProofRecorder}, {@code ProofStream}, {@code RecordedProof},
  *       {@code StateImporter}, {@code MissingStateException}, {@code StateChunk}, {@code
  *       StateAssembler}, {@code TrieCodec}

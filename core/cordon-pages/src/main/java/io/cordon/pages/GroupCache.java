@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * are packed into a ring of large arrays, which the collector neither copies nor scans. A hit in
  * the ring's oldest quarter appends the group again. It is thread-safe.
  *
- * <p>Every write replaces groups, so small states would fill the capacity with obsolete ones. The
- * ring therefore reuses its oldest array once it is large enough for the states.
+ * <p>A write {@link #replaceGroup overwrites} a group only if its size stays, so small states would
+ * fill the capacity with obsolete ones. The ring therefore reuses its oldest array once it is large
+ * enough for the states.
  */
 public final class GroupCache {
   /** Fills one of G1's regions. */

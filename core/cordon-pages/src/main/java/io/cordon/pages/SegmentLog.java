@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * changes it, and any thread can read records and the committed values.
  */
 final class SegmentLog {
-  /** Records that have survived a compaction live longer than new ones, so they get other files. */
+  /** Records with different lifetimes get different files. */
   enum Generation {
     NEW,
     RELOCATED,
