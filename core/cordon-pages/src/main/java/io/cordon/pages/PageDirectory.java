@@ -25,6 +25,9 @@ public final class PageDirectory implements Closeable {
    */
   private static final double MAX_FILE_BYTES_PER_STATE_BYTE = 1.44;
 
+  /** Replaces that multiple on a busy host. Passes are then rarer, and each frees more. */
+  private static final double BUSY_FILE_BYTES_PER_STATE_BYTE = 2.2;
+
   /** Bounds the copying while old versions take most of that allowance. */
   private static final double MIN_GARBAGE_PER_LIVE_BYTE = 0.2;
 
@@ -44,6 +47,8 @@ public final class PageDirectory implements Closeable {
   private final Set<FilePageStore> failedStores = ConcurrentHashMap.newKeySet();
 
   private final Deque<FilePageStore> uncheckedStores = new ArrayDeque<>();
+
+  private volatile boolean busy;
 
   public PageDirectory(StateDisk disk, long groupCacheBytes) {
     this.disk = disk;
@@ -126,6 +131,11 @@ public final class PageDirectory implements Closeable {
     }
   }
 
+  /** While the host is busy, more garbage stays, if the disk has room for the states once more. */
+  public void setBusy(boolean isBusy) {
+    busy = isBusy;
+  }
+
   /** Reclaims a bounded amount of garbage, and returns false if none is due. */
   public boolean runCompactionStep() throws IOException {
     return runCompactionStep(/* isUrgent= */ false);
@@ -168,11 +178,16 @@ public final class PageDirectory implements Closeable {
    * Returns the stores with unfinished work, and then the others with excess garbage, the one with
    * the largest share first.
    */
-  private static List<FilePageStore> listDueStores(List<FilePageStore> stores, boolean isLow) {
+  private List<FilePageStore> listDueStores(List<FilePageStore> stores, boolean isLow) {
+    double maxRatio =
+        busy && budget.getAvailableBytes(DiskBudget.Purpose.IMPORT) >= getStateBytes()
+            ? BUSY_FILE_BYTES_PER_STATE_BYTE
+            : MAX_FILE_BYTES_PER_STATE_BYTE;
     List<FilePageStore> dueStores = new ArrayList<>(stores);
     dueStores.removeIf(store -> !store.isCompacting());
     // Writers change the sizes, which must not happen during a sort.
-    List<Excess> excesses = stores.stream().map(store -> measureExcess(store, isLow)).toList();
+    List<Excess> excesses =
+        stores.stream().map(store -> measureExcess(store, maxRatio, isLow)).toList();
     if (isLow || excesses.stream().mapToDouble(Excess::byteCount).sum() > 0) {
       excesses.stream()
           .filter(excess -> excess.byteCount > 0)
@@ -182,13 +197,13 @@ public final class PageDirectory implements Closeable {
     return dueStores;
   }
 
-  private static Excess measureExcess(FilePageStore store, boolean isLow) {
+  private static Excess measureExcess(FilePageStore store, double maxRatio, boolean isLow) {
     long liveBytes = store.getLiveBytes();
     long fileBytes = store.getFileBytes();
     double garbageShare = isLow ? LOW_DISK_GARBAGE_PER_LIVE_BYTE : MIN_GARBAGE_PER_LIVE_BYTE;
     double allowedBytes =
         Math.max(
-            isLow ? 0 : store.getStateBytes() * MAX_FILE_BYTES_PER_STATE_BYTE,
+            isLow ? 0 : store.getStateBytes() * maxRatio,
             liveBytes + Math.max(liveBytes * garbageShare, (double) MIN_GARBAGE_BYTES));
     return new Excess(store, fileBytes - allowedBytes, fileBytes);
   }

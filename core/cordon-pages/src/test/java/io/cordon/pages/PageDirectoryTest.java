@@ -68,6 +68,39 @@ class PageDirectoryTest {
   }
 
   @Test
+  void aBusyHostKeepsMoreButBoundedGarbageAndFreesItAfterwards() throws IOException {
+    ObjectState state = buildState(KEY_COUNT);
+    try (PageDirectory pages = new PageDirectory(new StateDirectories(directory), 1 << 20)) {
+      pages.setBusy(true);
+      StoredStates states = new StoredStates(pages.openStore(0), new NodeCache(0));
+      int passCount = 0;
+      for (int step = 0; passCount < 2 || pages.getFileBytes() < 2 * state.getByteCount(); step++) {
+        assertThat(step).isLessThan(200);
+        state = states.writeState(applyRandomWrites(state, new Random(step), KEY_COUNT, 100));
+        retainLastVersions(pages.openStore(0), 1);
+        double ratio = (double) pages.getFileBytes() / state.getByteCount();
+        if (runDueCompaction(pages)) {
+          assertThat(ratio).isBetween(2.2, 2.4);
+          passCount++;
+        }
+      }
+
+      pages.setBusy(false);
+
+      assertThat(runDueCompaction(pages)).isTrue();
+      assertThat(countFileBytes()).isLessThan(state.getByteCount() * 3 / 2);
+    }
+  }
+
+  private static boolean runDueCompaction(PageDirectory pages) throws IOException {
+    int stepCount = 0;
+    while (pages.runCompactionStep()) {
+      stepCount++;
+    }
+    return stepCount > 0;
+  }
+
+  @Test
   void readersGetRightAnswersDuringWritesCompactionAndEviction() throws Exception {
     ObjectState expected = buildState(KEY_COUNT);
     AtomicBoolean finished = new AtomicBoolean();

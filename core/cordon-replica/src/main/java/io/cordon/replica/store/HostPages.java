@@ -35,6 +35,11 @@ final class HostPages {
   /** Leaves the processor to the replay. */
   private static final long FIRST_COMPACTION_DELAY_MS = 10_000;
 
+  /** With less idle time, in processors, the seconds of a compaction pass would delay requests. */
+  private static final double MIN_IDLE_PROCESSOR_COUNT = 0.3;
+
+  private static final long IDLE_SAMPLE_INTERVAL_MS = 3_000;
+
   private static final long WARNING_INTERVAL_MS = 10_000;
   private static final long DELETION_RETRY_DELAY_MS = 10_000;
   private static final int GROUP_CACHE_DIVISOR = 3;
@@ -59,6 +64,8 @@ final class HostPages {
   private final SequencedMap<Long, CopyPages> releasedPages = new LinkedHashMap<>();
 
   private final LongConsumer errorCounter;
+  private long idleSampledAtMs;
+  private long sampledIdleMs;
   private long nextWarningMs = Long.MIN_VALUE;
   private long nextFileCheckMs = Long.MIN_VALUE;
 
@@ -91,6 +98,8 @@ final class HostPages {
       throw new UncheckedIOException(e);
     }
     directory.updateBudget();
+    idleSampledAtMs = environment.getMonotonicTimeMs();
+    sampledIdleMs = environment.getIdleTimeMs();
     environment.schedule(
         pressure.isLow() ? COMPACTION_INTERVAL_MS : FIRST_COMPACTION_DELAY_MS,
         this::runCompactionStep);
@@ -203,11 +212,22 @@ final class HostPages {
     environment.schedule(COMPACTION_INTERVAL_MS, this::runCompactionStep);
   }
 
+  private void sampleIdleTime() {
+    long elapsedMs = environment.getMonotonicTimeMs() - idleSampledAtMs;
+    if (elapsedMs >= IDLE_SAMPLE_INTERVAL_MS) {
+      long idleMs = environment.getIdleTimeMs() - sampledIdleMs;
+      directory.setBusy(idleMs < MIN_IDLE_PROCESSOR_COUNT * elapsedMs);
+      idleSampledAtMs += elapsedMs;
+      sampledIdleMs += idleMs;
+    }
+  }
+
   private void runCompactionStep() {
     boolean checksFiles = environment.getMonotonicTimeMs() >= nextFileCheckMs;
     if (checksFiles) {
       nextFileCheckMs = environment.getMonotonicTimeMs() + COMPACTION_INTERVAL_MS;
     }
+    sampleIdleTime();
     boolean isUrgent = pressure.isLow();
     compactionQueue.addTask(
         () -> {

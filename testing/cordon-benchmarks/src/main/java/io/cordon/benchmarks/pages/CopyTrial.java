@@ -147,6 +147,7 @@ public final class CopyTrial {
   private void runTrial(Path directory) throws IOException, InvalidMessageException {
     CopyHost host = new CopyHost(createCluster(), service, pages, directory.resolve("log-" + SEED));
     CollectionStarter.startTrigger();
+    pages.setBusy(Boolean.getBoolean("busy"));
     int agingRoundCount = AGING_REQUEST_COUNT / ROUND_REQUESTS;
     Run run =
         new Run(SEED, ROUND_REQUESTS, agingRoundCount + MEASURED_S * 1_000 / ROUND_MS, ROUND_MS);
