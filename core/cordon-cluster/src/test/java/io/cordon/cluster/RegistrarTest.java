@@ -70,6 +70,19 @@ class RegistrarTest {
   }
 
   @Test
+  void cannotRevokeAClientWithARoleOfTheService() {
+    Client supervisor = enrolled.toBuilder().addServiceRoles("supervisor").build();
+    ChangeDriver operators = new ChangeDriver(driver);
+    operators.submitChange(operators.signChange(List.of(0, 1), createUpdate(supervisor)));
+
+    assertThat(
+            delegates.applyChange(
+                REGISTRAR, createUpdate(supervisor.toBuilder().setRevoked(true).build())))
+        .contains("only if its one role is dispense");
+    assertThat(getConfig().getClientOverridesList()).containsExactly(supervisor);
+  }
+
+  @Test
   void aChangeThatOperatorsPreparedEarlierDoesNotUndoARevocation() {
     delegates.applyChange(REGISTRAR, createEnrolment(pharmacy));
     ChangeDriver operators = new ChangeDriver(driver);

@@ -109,6 +109,7 @@ final class ClientPlan {
   private void checkRevocation(Client client) throws InvalidMessageException {
     if (!(findClient(client.getId()) instanceof Client previous)
         || !previous.getRolesList().equals(List.of(Role.ROLE_DISPENSE))
+        || previous.getServiceRolesCount() > 0
         || !client.equals(
             previous.toBuilder()
                 .setRevoked(true)
