@@ -68,8 +68,7 @@ final class PrescriptionTransaction {
               assignPharmacy(record, OptionalLong.of(transfer.toPharmacyId()));
           case Unassign _ -> assignPharmacy(record, OptionalLong.empty());
           case Get _ ->
-              record.isAssignedToAnother(context.getCallerId())
-                      && record.registrantId != context.getCallerId()
+              excludesCaller(record)
                   ? new StatusOnly(Status.WRONG_PHARMACY)
                   : record.describePrescription();
         };
@@ -78,6 +77,11 @@ final class PrescriptionTransaction {
       storeChanges(record);
     }
     return result;
+  }
+
+  private boolean excludesCaller(PrescriptionRecord record) {
+    return record.isAssignedToAnother(context.getCallerId())
+        && record.registrantId != context.getCallerId();
   }
 
   private Status registerPrescription(Register terms) {
@@ -252,7 +256,10 @@ final class PrescriptionTransaction {
   private Status reverseClaim(PrescriptionRecord record, ClaimKey key) {
     ClaimRecord claim = loadClaim(record, key);
     if (claim == null) {
-      if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
+      // Another pharmacy stores no reversal, or it could exhaust the prescription's claim limit.
+      if (excludesCaller(record)) {
+        return Status.WRONG_PHARMACY;
+      } else if (record.claimCount >= PrescriptionService.MAX_CLAIMS_PER_PRESCRIPTION) {
         return Status.CLAIM_LIMIT_REACHED;
       }
       record.claimCount++;

@@ -134,6 +134,25 @@ class ClaimOptionsTest {
   }
 
   @Test
+  void anotherPharmacyAddsNoClaimToAnAssignedPrescription() {
+    registerPrescription("assigned_pharmacy=0 min_refill_interval_ms=0");
+    context.callerId = 0;
+    assertStatus("authorize claim_id=a quantity=30", "APPROVED");
+    assertStatus("reverse claim_id=b", "REVERSED");
+    assertStatus("transfer to_pharmacy=3", "TRANSFERRED");
+    assertStatus("reverse claim_id=b", "REVERSED");
+    assertStatus("reverse claim_id=c", "WRONG_PHARMACY");
+    assertStatus("rebill claim_id=d new_claim_id=a quantity=30", "WRONG_PHARMACY");
+    context.callerId = 4;
+    assertStatus("reverse claim_id=a", "WRONG_PHARMACY");
+    context.callerId = REGISTRANT;
+    assertStatus("reverse claim_id=e pharmacy=0", "REVERSED");
+    assertThat(listClaims())
+        .extracting(claim -> claim.get("claim_id"))
+        .containsExactly("a", "b", "e");
+  }
+
+  @Test
   void revision3RefusesWhatItLacks() {
     context.service = new PrescriptionService().findRevision(3).orElseThrow();
     registerPrescription("");

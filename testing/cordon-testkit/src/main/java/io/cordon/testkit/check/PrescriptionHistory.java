@@ -112,7 +112,9 @@ final class PrescriptionHistory {
         claim.fillNumber = result.fillNumber();
       } else if (result.hasStatus("CLAIM_REVERSED")) {
         markReversed(step.approvedClaim(), step.position());
-      } else if (ABSENT_CLAIM_STATUSES.contains(result.status())) {
+      } else if (ABSENT_CLAIM_STATUSES.contains(result.status())
+          // A rebill can get this answer for its reversal, whatever its new claim is.
+          && !(result.hasStatus("WRONG_PHARMACY") && step.reversedClaim() != NO_CLAIM)) {
         claim.absentUntil = step.position();
       }
     }

@@ -150,10 +150,9 @@ final class PrescriptionModel {
     }
     switch (step.getRequest().type()) {
       case REGISTER -> output.add(new Transition("ALREADY_EXISTS", state));
-      case GET -> {
-        boolean isDenied = caller != state.registrant && state.getTerms().excludesPharmacy(caller);
-        output.add(new Transition(isDenied ? "WRONG_PHARMACY" : "FOUND", state));
-      }
+      case GET ->
+          output.add(
+              new Transition(excludesCaller(state, step) ? "WRONG_PHARMACY" : "FOUND", state));
       case HISTORY -> output.add(new Transition("FOUND", state));
       case TRANSFER, UNASSIGN -> output.add(assignPharmacy(state, step.getRequest()));
       case CANCEL -> output.add(setCancelled(state, true));
@@ -161,6 +160,11 @@ final class PrescriptionModel {
       case AUTHORIZE, REVERSE, REBILL -> applyClaim(state, step, time, output);
       case INVALID -> throw new IllegalArgumentException("an invalid request has no transition");
     }
+  }
+
+  private static boolean excludesCaller(ModelState state, Step step) {
+    int caller = step.getRequest().pharmacy();
+    return caller != state.registrant && state.getTerms().excludesPharmacy(caller);
   }
 
   private static Transition setCancelled(ModelState state, boolean cancelled) {
@@ -186,7 +190,10 @@ final class PrescriptionModel {
     int reversed = step.reversedClaim();
     boolean reverses = reversed != NO_CLAIM && state.getClaim(reversed) != CLAIM_REVERSED;
     if (reverses) {
-      if (state.getClaim(reversed) == CLAIM_ABSENT && !admitClaim(state, next, output)) {
+      if (state.getClaim(reversed) == CLAIM_ABSENT && excludesCaller(state, step)) {
+        output.add(new Transition("WRONG_PHARMACY", state));
+        return;
+      } else if (state.getClaim(reversed) == CLAIM_ABSENT && !admitClaim(state, next, output)) {
         return;
       } else if (state.details.completedQuantities().getValue(reversed) > 0) {
         output.add(new Transition("COMPLETION_EXISTS", state));
