@@ -15,6 +15,7 @@ import io.cordon.protocol.MessageDigests;
 import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.OrderEntry;
 import io.cordon.protocol.proto.Request;
+import io.cordon.protocol.proto.ServiceSetting;
 import io.cordon.protocol.proto.ServiceVersion;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ abstract class JarBatchFixture {
   @TempDir Path directory;
   int containmentVersion = ServiceJar.CONTAINMENT_VERSION;
   RuleSet ruleSet = RuleSet.CURRENT;
+  List<ServiceSetting> settings = List.of();
   ServiceVersion version;
   TestCluster cluster;
   BatchExecutor executor;
@@ -45,6 +47,7 @@ abstract class JarBatchFixture {
     version =
         ServiceVersion.newBuilder()
             .setName("counter")
+            .addAllSettings(settings)
             .setContainmentVersion(containmentVersion)
             .setJarDigest(ServiceJar.openJar(jar).getDigest())
             .build();

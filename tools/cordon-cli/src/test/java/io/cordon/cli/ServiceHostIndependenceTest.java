@@ -76,6 +76,8 @@ class ServiceHostIndependenceTest {
       anchor     | { var factory = javax.net.ssl.TrustManagerFactory.getInstance("PKIX"); factory.init(new javax.net.ssl.CertPathTrustManagerParameters(createParameters())); ((javax.net.ssl.X509TrustManager) factory.getTrustManagers()[0]).checkServerTrusted(new X509Certificate[] {parseCertificate(SHA1_SERVER)}, "ECDHE_ECDSA"); return "valid"; }
       proxy      | java.net.ProxySelector.getDefault().select(java.net.URI.create("http://example.invalid/")).getFirst().type()
       lookup     | new java.net.InetSocketAddress("localhost", 1).isUnresolved()
+      absentFile | { try { return new Scanner(java.nio.file.Path.of("/nonexistent/..", HOST_FILE).toFile()).next(); } catch (FileNotFoundException e) { return e.getMessage().endsWith(" (No such file or directory)"); } }
+      absentPath | { try { return new Scanner(java.nio.file.Path.of("/nonexistent/..", HOST_FILE)).next(); } catch (IOException e) { return e.getClass().getSimpleName(); } }
       cipher     | { var cipher = javax.crypto.Cipher.getInstance("AES/CBC/NoPadding"); cipher.init(1, new javax.crypto.spec.SecretKeySpec(new byte[16], "AES")); return Arrays.hashCode(cipher.getIV()); }
       deflater   | { new java.util.zip.GZIPOutputStream(new ByteArrayOutputStream()).close(); return 1; }
       scanner    | new Scanner(java.nio.file.Path.of(HOST_FILE)).next()
@@ -221,6 +223,8 @@ class ServiceHostIndependenceTest {
       thread    | java.lang.Thread.getStackTrace(Thread.java) thread evaluate
       logger    | example.CounterService io.cordon.Runtime
       path      | file:///nonexistent/m%C3%BCller
+      absentFile | true
+      absentPath | NoSuchFileException
       directory | file:///usr
       console   | null null
       streams   | UTF-8 UTF-8 UTF-8

@@ -16,6 +16,7 @@ import io.cordon.protocol.proto.Batch;
 import io.cordon.protocol.proto.Request;
 import io.cordon.protocol.proto.Result;
 import io.cordon.protocol.proto.ResultStatus;
+import io.cordon.protocol.proto.ServiceSetting;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -54,6 +55,7 @@ class ServiceSpeculationTest extends JarBatchFixture {
               case 'm' -> { for (int n = 0; n < 40; n++) context.get(new byte[] {key[0], (byte) n}); }
               case 'n' -> { try { context.put(key, null); } catch (RuntimeException e) { sum++; } }
               case 'h' -> { if (context.get(key).isEmpty()) new java.util.concurrent.Semaphore(0).acquireUninterruptibly(); }
+              case 's' -> sum = context.getSetting("a").get() == context.getSetting("a").get() ? 1 : 0;
               default -> {}
             }
           }
@@ -128,6 +130,21 @@ class ServiceSpeculationTest extends JarBatchFixture {
     assertThat(executed.results().getFirst().getStatus())
         .isEqualTo(ResultStatus.RESULT_STATUS_BUDGET_EXCEEDED);
     assertThat(proof.encodeProof().size()).isEqualTo(expectedProof.encodeProof().size());
+  }
+
+  @Test
+  void theIdentityOfASettingDoesNotRevealSpeculation() throws IOException {
+    settings = List.of(ServiceSetting.newBuilder().setName("a").setValue("strict").build());
+    CachingService service = loadInterpreter();
+    Batch batch = createBatch(List.of("s0"));
+    ExecutedBatch expected =
+        executeBatch(ObjectState.EMPTY, batch, new InteractiveService(service));
+
+    ExecutedBatch executed = executeBatch(ObjectState.EMPTY, batch, service);
+
+    assertThat(executed.results().getFirst().getStatus())
+        .isEqualTo(ResultStatus.RESULT_STATUS_EXECUTED);
+    assertThat(executed.results()).isEqualTo(expected.results());
   }
 
   @Test

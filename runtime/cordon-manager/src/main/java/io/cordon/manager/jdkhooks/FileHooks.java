@@ -2,9 +2,12 @@ package io.cordon.manager.jdkhooks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.util.Properties;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +51,7 @@ public final class FileHooks {
 
   /** Refuses the access unless the JDK needs it, which happens in another call on each host. */
   public static void checkFileAccess(String path) {
-    if (!(Thread.currentThread() instanceof ServiceThread)
-        || path.startsWith(HostHooks.ABSENT_DIRECTORY)) {
+    if (!(Thread.currentThread() instanceof ServiceThread) || isAbsentPath(path)) {
       return;
     }
     for (StackTraceElement frame : HostHooks.listAllFrames()) {
@@ -60,6 +62,27 @@ public final class FileHooks {
       if (frame.getMethodName().equals("<clinit>") || hasPrefix(frame, EXEMPT_PREFIXES)) {
         return;
       }
+    }
+  }
+
+  /** Returns whether {@code path} must not exist, even on a host that has such a directory. */
+  public static boolean isAbsentPath(String path) {
+    return Thread.currentThread() instanceof ServiceThread
+        && path.startsWith(HostHooks.ABSENT_DIRECTORY);
+  }
+
+  /** Replaces an absent path with the empty one, for which each system call fails with ENOENT. */
+  public static byte[] replaceSystemPath(byte[] path) {
+    return Thread.currentThread() instanceof ServiceThread
+            && isAbsentPath(new String(path, StandardCharsets.ISO_8859_1))
+        ? new byte[0]
+        : path;
+  }
+
+  /** Precedes the opening of a stream, and throws the exception of a file that does not exist. */
+  public static void checkFilePresent(@Nullable File file) throws FileNotFoundException {
+    if (file != null && isAbsentPath(file.getPath())) {
+      throw new FileNotFoundException(file.getPath().concat(" (No such file or directory)"));
     }
   }
 

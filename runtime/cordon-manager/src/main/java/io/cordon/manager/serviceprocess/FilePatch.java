@@ -39,6 +39,7 @@ final class FilePatch {
     checkFileAccess("java/io/File", "isInvalid", "java.io.File", "getPath");
     checkFileAccess(
         "sun/nio/fs/UnixNativeDispatcher", "copyToNativeBuffer", "sun.nio.fs.UnixPath", "toString");
+    hideAbsentDirectory();
     replaceResourceName("findResource(AsStream)?[(]Ljava/lang/String;L", /* nameSlot= */ 2);
     replaceResourceName("findResources?[(]Ljava/lang/String;[)]", /* nameSlot= */ 1);
     replaceSecurityProperties();
@@ -49,6 +50,32 @@ final class FilePatch {
     replaceCryptoPolicy();
     hideInstallation();
     refuseNetwork();
+  }
+
+  /** Some hosts have {@link HostHooks#ABSENT_DIRECTORY}, as the home directory of a system user. */
+  private void hideAbsentDirectory() throws IOException {
+    editor.patchClass(
+        "sun/nio/fs/UnixNativeDispatcher",
+        editor.insertAfterCall(
+            "copyToNativeBuffer",
+            "getByteArrayForSysCalls",
+            code -> callHook(code, "replaceSystemPath", "([B)[B")));
+    editor.patchClass(
+        "java/io/File",
+        editor.insertAtStart(
+            "isInvalid",
+            code -> {
+              code.aload(0)
+                  .invokevirtual(
+                      ClassDesc.of("java.io.File"), "getPath", MethodTypeDesc.of(CD_String));
+              callHook(code, "isAbsentPath", "(Ljava/lang/String;)Z")
+                  .ifThen(block -> block.iconst_1().ireturn());
+            }));
+    editor.patchClass(
+        "java/io/FileInputStream",
+        editor.insertAtStart(
+            "<init>[(]Ljava/io/File;",
+            code -> callHook(code.aload(1), "checkFilePresent", "(Ljava/io/File;)V")));
   }
 
   /** The JDK finds none of its optional files, such as {@code cacerts}, once the process runs. */

@@ -126,7 +126,8 @@ final class SpeculativeContext implements ServiceContext {
     String value = batch.settings.get(name);
     byteCount += value == null ? 0 : value.length();
     addOperation(new CallTrace.SettingRead(name, value));
-    return Optional.ofNullable(value);
+    // Each read returns a new string, as in an interactive call, because a jar can compare with ==.
+    return Optional.ofNullable(value).map(String::new);
   }
 
   @Override
