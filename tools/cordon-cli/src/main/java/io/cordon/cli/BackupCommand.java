@@ -4,6 +4,8 @@ import io.cordon.backup.BackupDownloader;
 import io.cordon.backup.BackupWriter;
 import io.cordon.backup.Encryption;
 import io.cordon.client.CordonClient;
+import io.cordon.client.ClientKey;
+import io.cordon.protocol.proto.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,10 +62,15 @@ final class BackupCommand implements Callable<Integer> {
     Path outputDirectory = destination.getEmptyDirectory();
     try (CordonClient client = genesis.connectClient()) {
       List<Integer> objects = objectOptions.listObjects(client.getCluster());
+      ClientKey key = keyOptions.loadKey(client, genesis);
+      // Each object retries the hosts' refusals until its timeout, so the role is checked first.
+      if (!hasBackupRole(client, key) && client.refreshClients() && !hasBackupRole(client, key)) {
+        throw new IOException("the client of --key does not have the backup role");
+      }
       BackupReport report = new BackupReport(output, objects);
       new BackupWriter(
               client,
-              keyOptions.loadKey(client, genesis),
+              key,
               new BackupDownloader.Options(timeoutMs, allowsStale, sourceNames),
               recipients,
               output::printProgress)
@@ -71,5 +78,12 @@ final class BackupCommand implements Callable<Integer> {
       report.printSummary("Wrote " + outputDirectory);
       return CordonCommand.EXIT_SUCCESS;
     }
+  }
+
+  private static boolean hasBackupRole(CordonClient client, ClientKey key) {
+    return client
+        .findClient(key.clientId())
+        .filter(entry -> entry.getRolesList().contains(Role.ROLE_BACKUP))
+        .isPresent();
   }
 }

@@ -66,7 +66,8 @@ class BackupIT {
                       original.genesis, original.root.resolve("auditor.key"), backup)
                   .assertExitCode(1)
                   .error())
-          .contains("does not have the backup role");
+          .contains("does not have the backup role")
+          .doesNotContain("cannot be backed up");
       checkRecoveryIsRefused(original);
       sendRequest(original, "authorize", 2, "C1");
       original

@@ -138,6 +138,7 @@ final class EventDecoder {
     } else {
       event.put("cause", formatCause(change.getCause()));
     }
+    event.put("responder", ChangeSignatures.formatKey(quarantine.getResponderKey()));
   }
 
   private void decodeSuspicion(SuspicionChange change) {

@@ -2,6 +2,7 @@ package io.cordon.operations.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
@@ -31,6 +32,21 @@ class EventDecoderTest {
         .containsExactly(
             "conviction domain=d02 host=d02-h00 shard=0 objects=2-3 cause=host_silent",
             "quorum_lost shard=0 objects=2-3");
+  }
+
+  /** Two responders can quarantine one domain, and then one end does not release it. */
+  @Test
+  void theEndOfAQuarantineNamesItsResponder() {
+    ManagementRecord.Builder record = ManagementRecord.newBuilder();
+    record
+        .getQuarantineChangeBuilder()
+        .setCause(Cause.CAUSE_EXPIRED)
+        .getQuarantineBuilder()
+        .setDomain(2)
+        .setResponderKey(ByteString.copyFromUtf8("key"));
+
+    assertThat(decodeRecord(record))
+        .containsExactly("quarantine_ended domain=d02 cause=expired responder=a2V5");
   }
 
   @Test
