@@ -163,6 +163,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Checks of the fixes in 0.5.0](checks-of-0.5.0.md)
 - [Checks of substitution and repair by need](checks-of-substitution.md)
 - [Checks of 0.6.0](checks-of-0.6.0.md)
+- [A model's trial of incidents, claims and jars, as a user](user-trial-of-0.6.0.md)
 - [Model review of the fast paths and the flood limits](review-fast-paths.md)
 - [Model review of the cluster state, replicas, execution, evidence and receipts](review-groups.md)
 - [Model review of the log, the node and the platform](review-log.md)

@@ -5,6 +5,7 @@ import static io.cordon.cluster.DelegateDriver.RESPONDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cordon.cluster.operator.ConfigReplay;
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.TestCluster;
 import io.cordon.protocol.ChangeLedgers;
 import io.cordon.protocol.proto.Client;
@@ -94,6 +95,35 @@ class RegistrarTest {
 
     assertThat(delegates.listOutcomes(update).getFirst().getError()).contains("is revoked");
     assertThat(getConfig().getClientOverridesList()).containsExactly(revoked);
+  }
+
+  @Test
+  @ExpectedFailure(
+      reason = "Revoked clients count toward the registrars' limit for ever",
+      messagePattern = "enrolment after the revocations.*only operators can enrol more")
+  void aThiefsRevokedClientsDoNotBlockLaterEnrolments() {
+    int changeSize = 512;
+    for (int firstIndex = 0; firstIndex < 32_768; firstIndex += changeSize) {
+      OperatorChange.Builder enrolments = OperatorChange.newBuilder();
+      OperatorChange.Builder revocations = OperatorChange.newBuilder();
+      for (int index = firstIndex; index < firstIndex + changeSize; index++) {
+        Client.Builder client =
+            pharmacy.toBuilder()
+                .setName("thief-" + index)
+                .setPublicKey(driver.cluster.getDelegatePublicKey(100 + index));
+        enrolments.addActionsBuilder().setEnrolClient(client.build());
+        revocations
+            .addActionsBuilder()
+            .setPutClient(client.setId(enrolled.getId() + index).setRevoked(true));
+      }
+      assertThat(delegates.applyChange(REGISTRAR, enrolments)).isEmpty();
+      assertThat(new ChangeDriver(driver).applyChange(revocations)).isEmpty();
+      driver.runFor(3_000);
+    }
+
+    assertThat(delegates.applyChange(REGISTRAR, createEnrolment(pharmacy)))
+        .as("enrolment after the revocations")
+        .isEmpty();
   }
 
   private ExecutionConfig getConfig() {
