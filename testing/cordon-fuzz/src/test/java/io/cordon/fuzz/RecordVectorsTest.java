@@ -49,7 +49,7 @@ class RecordVectorsTest {
     try (Stream<Path> files = Files.walk(directory)) {
       names = files.filter(Files::isRegularFile).map(directory::relativize).toList();
     }
-    assertThat(names).hasSize(18);
+    assertThat(names).hasSize(20);
     for (Path name : names) {
       assertThat(
               Files.mismatch(directory.resolve(name), VECTORS.resolve("generated").resolve(name)))
