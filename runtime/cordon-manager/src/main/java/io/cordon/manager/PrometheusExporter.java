@@ -63,6 +63,10 @@ final class PrometheusExporter {
     }
     snapshot.labelSets().forEach(this::updateGauge);
     StringBuilder text = new StringBuilder(registry.scrape());
+    // Micrometer omits a gauge without samples, which would look like a missing metric.
+    snapshot.labelSets().stream()
+        .filter(labelSets -> labelSets.values().isEmpty())
+        .forEach(labelSets -> text.append("# TYPE cordon_" + labelSets.name() + " gauge\n"));
     snapshot.histograms().forEach(histogram -> appendHistogram(text, histogram));
     return text.toString();
   }

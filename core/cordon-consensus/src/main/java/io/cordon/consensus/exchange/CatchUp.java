@@ -49,9 +49,6 @@ public final class CatchUp {
   /** A host that hears of no progress asks a random standby at this interval. */
   private static final int POLL_INTERVAL_MS = 1_000;
 
-  /** The standbys of a non-standby's own domain can answer and yet be cut off from the log. */
-  private static final int POLLS_PER_FOREIGN_POLL = 32;
-
   private static final class Session {
     final int host;
     final long startMs;
@@ -92,7 +89,6 @@ public final class CatchUp {
 
   private @Nullable Session session;
   private boolean behindAtLastTick;
-  private boolean ownDomainAnswered;
   private long sessionEndMs;
   private long feedUpdateMs;
 
@@ -180,7 +176,6 @@ public final class CatchUp {
     }
     current.offeringPage = false;
     long nowMs = environment.getMonotonicTimeMs();
-    ownDomainAnswered = getDomainOf(host) == context.domain();
     if (page.hasSnapshot() && needsSnapshot(page.getSnapshot().getState())) {
       current.download = SnapshotDownload.startDownload(log, page.getSnapshot());
       requestChunk(current, current.download);
@@ -254,18 +249,19 @@ public final class CatchUp {
     return Collections.min(candidates, ranking.createComparator());
   }
 
-  /** A host that is not a standby mostly asks its own domain, to which it is connected anyway. */
+  /**
+   * A host that is not a standby asks only its own domain while the feed advances, which shows that
+   * the domain follows the log. Any other standby would cost a handshake.
+   */
   private int selectRandomStandby() {
     Roster roster = log.getChain().getRoster();
     RandomGenerator random = environment.getRandom();
     List<Integer> domains = roster.getActiveDomains();
     // An epoch change from another domain costs f + 1 verifications, and one from this domain none.
-    int pollsPerForeignPoll = ownDomainAnswered && !isFeedStalled() ? POLLS_PER_FOREIGN_POLL : 2;
-    ownDomainAnswered = false;
     int domain =
         !isStandby()
                 && roster.isActiveDomain(context.domain())
-                && random.nextInt(pollsPerForeignPoll) > 0
+                && (!isFeedStalled() || random.nextBoolean())
             ? context.domain()
             : domains.get(random.nextInt(domains.size()));
     List<Integer> standbys = roster.getStandbys(domain);

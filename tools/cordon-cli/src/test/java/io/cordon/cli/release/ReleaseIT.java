@@ -267,7 +267,9 @@ class ReleaseIT {
       waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/")), "the log is stalled");
       waitForText(() -> cluster.fetchPage(cluster.getUrl(0, "/metrics")), "cordon_ready 0");
       String alerts = Files.readString(installation.resolve("examples/monitoring/alerts.yml"));
-      assertThat(findMatches("(?m)^(\\w+) ", cluster.fetchPage(cluster.getUrl(0, "/metrics"))))
+      assertThat(
+              findMatches(
+                  "(?m)^(?:# TYPE )?(\\w+) ", cluster.fetchPage(cluster.getUrl(0, "/metrics"))))
           .containsAll(findMatches("\\b((?:cordon|process|jvm)_\\w+)", alerts));
       assertThat(Files.readString(installation.resolve("docs/runbook.md")))
           .contains(findMatches("alert: (\\w+)", alerts));
