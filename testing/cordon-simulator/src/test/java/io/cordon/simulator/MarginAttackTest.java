@@ -19,6 +19,7 @@ class MarginAttackTest {
         "withhold-in-turn",
         "steer-substitutes",
         "drop-requests",
+        "false-rates",
         "shorten-rounds"
       })
   void threeHostileMembersFailNoRequest(String behavior) {
