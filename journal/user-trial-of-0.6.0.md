@@ -53,3 +53,9 @@ the prescription returns to it within the request's lifetime. The answer is not 
 The manual lacked: the command for a silence, the responder's port and duration, that a thief can occupy all three
 slots, that a thief's clients outlast the registrar's revocation, that a registrar can invalidate a prepared change that
 names a pharmacy, that `transfer` accepts any id, and that the index has no access control. It has them now.
+
+## After the fixes
+
+At abedd6ba, `cordon-testkit scenario` ran the prescription service as a jar on 5 domains, with `--options-percent 30`,
+and killed and restarted one domain. None of 4,000 requests failed, 5 reversals got `WRONG_PHARMACY`, and the checks
+found no violation. The restarted host was still in purgatory at the end. The incident was not repeated.
