@@ -87,7 +87,7 @@ A model found these by writing `RotationRetryTest` against the first commit.
 | Four members feign an overload, and a flood leaves no host idle | 3,470 of 6,000 requests failed, because every failover needed an idle host | A refusing host loses its slots, and a quick refusal leads to the next host of the slot |
 | A client's last request goes to a silent host | It was never hedged, because no later request overtook it | Hedges wait only while new requests are being sent |
 | Two members drop 30% of their requests | A p99 of 2.2 s, because large batches earn little hedge budget | A request that is overtaken by a whole hedge delay counts as lost, and each failure halves a host's share |
-| Three members are silent, at a latency of 1.5 s | 102 of 6,000 failed, because the only hedge that fits the timeout went to another silent one | From an age of 1 s or the third attempt, a repeat goes to a host that has answered a later request |
+| Three members are silent, at a latency of 1.5 s | 102 of 6,000 failed, because the only hedge that fits the timeout went to another silent one | A repeat goes to a host that has answered a later request. Doing so only from an age of 1 s left a p99 of 1,250 ms with four silent members, against the test's 1,200. |
 | Five hostile hosts of twelve report no load | They got most slots | The weights are capped at their median, not at the top third. A ramp's latencies hardly changed. |
 
 Several liars kept a shard's hosts busy for 6 s after their exclusion, because every queued proof replayed a checkpoint interval. A proof that is no longer needed is now dropped.
