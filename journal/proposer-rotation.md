@@ -125,6 +125,21 @@ Without the first change, the one initial proposer was saturated before its rate
 **The last two have no gain in the model,** which charges a batch only its messages; at 5,500/s their medians were 429 and 415 ms against 553. They are kept because on machines a batch also costs a Merkle update
 on every copy, 28 votes on every standby, and a packet and signatures in every client.
 
+## Hosts that attract the slots
+
+Another model attacked the rotation with 13 hostile holders of 28 (`attack --first-seed 2 --domains 40 --hostile-learners-first --rate 700 --cpu-slowdown 3`). They claim to be idle, and
+then delay requests ever more (`attract-requests`, two members), or all ignore the same third (`drop-requests`, three members). Its median without the attack was 235 ms.
+
+| change | median under `attract-requests`, ms | failed of 20,428 under `drop-requests` |
+|---|---|---|
+| None | 846 | 167 |
+| A share falls with the 12th power above 1.5 times the fastest third's latency, and a third attempt goes to any host | 672 | 5 |
+| **And a host without a measured latency has the full weight** | 651 | 7 |
+| The same with a step to 1/100,000 in place of the power | 587 | 0 |
+
+**Neither attack is fully countered.** The step was not chosen: a ramp beyond the capacity failed 2,204 requests with it and 1,698 with the power, in one run each. Without either it failed 1,256, and with the second row 711,
+so these differences may be noise. None of the three has run on machines.
+
 ## Not built
 
 | idea | reason |

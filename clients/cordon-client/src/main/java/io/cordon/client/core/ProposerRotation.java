@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,6 +38,15 @@ final class ProposerRotation {
   /** Each further failure halves that share, up to this many times. */
   private static final int MAX_HALVINGS = 4;
 
+  /** A host loses its share above this multiple of the latency of the fastest third. */
+  private static final double MAX_LATENCY_FACTOR = 1.5;
+
+  private static final int LATENCY_EXPONENT = 12;
+  private static final double LATENCY_STEP = 1.0 / 16;
+
+  /** An old latency fades in this period, so that its host gets another slot. */
+  private static final double LATENCY_DECAY_MS = 20_000;
+
   private static final long QUERY_INTERVAL_MS = 2_000;
 
   private static final long CLOCK_WINDOW_MS = 2_000;
@@ -47,7 +57,10 @@ final class ProposerRotation {
 
   private record Report(int busyPercent, long timeMs) {}
 
+  private record Latency(MedianLatency median, long timeMs) {}
+
   private final HostHealth health;
+  private final Map<Integer, Latency> latenciesByHost = new HashMap<>();
   private final Map<Integer, Report> reportsByHost = new HashMap<>();
 
   /** When each host last reported its load, or was asked for it. */
@@ -83,6 +96,17 @@ final class ProposerRotation {
     queryTimesMsByHost.put(host, nowMs);
   }
 
+  /** Takes the latency of a verified receipt. */
+  void recordLatency(int host, long latencyMs, long nowMs) {
+    MedianLatency median =
+        latenciesByHost.get(host) instanceof Latency known
+                && nowMs - known.timeMs() < REPORT_LIFETIME_MS
+            ? known.median()
+            : new MedianLatency(Math.max(1, latencyMs), LATENCY_STEP);
+    median.addSample(latencyMs);
+    latenciesByHost.put(host, new Latency(median, nowMs));
+  }
+
   /** Returns one of {@code hosts} that should be asked for its load, and counts it as asked. */
   OptionalInt takeHostToQuery(List<Integer> hosts, long nowMs) {
     int host =
@@ -115,18 +139,49 @@ final class ProposerRotation {
     double[] weights = hosts.stream().mapToDouble(host -> computeWeight(host, nowMs)).toArray();
     // A minority of hosts that claim to be idle gets no higher weight than a correct one.
     double maxWeight = Arrays.stream(weights).sorted().skip(weights.length / 2).min().orElse(0);
+    double maxLatencyMs = MAX_LATENCY_FACTOR * computeFastLatencyMs(hosts);
     double[] scores = new double[weights.length];
     for (int index = 0; index < scores.length; index++) {
       int host = hosts.get(index);
       double draw = new SplittableRandom((long) slot << 32 | shard << 16 ^ host).nextDouble();
+      // Hosts that are never tried would leave the latencies to those that claim to be idle.
+      double weight =
+          latenciesByHost.containsKey(host) ? Math.min(weights[index], maxWeight) : maxWeight;
       scores[index] =
-          -StrictMath.log(draw) / Math.min(weights[index], maxWeight) / computeSuspectedShare(host);
+          -StrictMath.log(draw)
+              / weight
+              / computeLatencyShare(host, maxLatencyMs, nowMs)
+              / computeSuspectedShare(host);
     }
     return IntStream.range(0, scores.length)
         .boxed()
         .sorted(Comparator.comparingDouble(index -> scores[index]))
         .map(hosts::get)
         .toList();
+  }
+
+  /** Counts hosts and not receipts, so that hosts cannot raise it by attracting requests. */
+  private double computeFastLatencyMs(List<Integer> hosts) {
+    double[] latenciesMs =
+        hosts.stream()
+            .map(latenciesByHost::get)
+            .filter(Objects::nonNull)
+            .mapToDouble(latency -> latency.median().getMedianMs())
+            .sorted()
+            .toArray();
+    return latenciesMs.length == 0 ? 0 : latenciesMs[latenciesMs.length / 3];
+  }
+
+  private double computeLatencyShare(int host, double maxLatencyMs, long nowMs) {
+    if (!(latenciesByHost.get(host) instanceof Latency latency)) {
+      return 1;
+    }
+    double latencyMs =
+        latency.median().getMedianMs()
+            * StrictMath.exp((latency.timeMs() - nowMs) / LATENCY_DECAY_MS);
+    return latencyMs <= maxLatencyMs
+        ? 1
+        : StrictMath.pow(maxLatencyMs / latencyMs, LATENCY_EXPONENT);
   }
 
   private double computeSuspectedShare(int host) {

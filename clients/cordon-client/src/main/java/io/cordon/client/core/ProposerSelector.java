@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -116,6 +117,15 @@ final class ProposerSelector {
         rotation.rankHosts(hosts.subList(0, hostCount), view.getShard(), turn, nowMs),
         _ -> false,
         nowMs);
+  }
+
+  /** Returns a host of the rotation that only {@code seed} selects, whatever the hosts report. */
+  OptionalInt findArbitraryHost(View view, long seed, IntPredicate isExcluded) {
+    List<Integer> hosts =
+        getEntry(view).rotatingHosts.stream().filter(host -> !isExcluded.test(host)).toList();
+    return hosts.isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(hosts.get(new SplittableRandom(seed).nextInt(hosts.size())));
   }
 
   /** Returns a host of the rotation whose load is unknown, for a few of the turns. */
@@ -248,6 +258,7 @@ final class ProposerSelector {
     Entry entry = getEntry(header.getShard());
     entry.receiptCount++;
     entry.lastReceiptMs = nowMs;
+    rotation.recordLatency(host, nowMs - sendMs, nowMs);
     rotation.recordLogTime(receipt.getResult().getLogTimeMs(), nowMs);
     if (receipt.getEndorsementsList().stream().anyMatch(item -> item.getReplicaId() == 0)) {
       entry.endorserReceiptMs = nowMs;

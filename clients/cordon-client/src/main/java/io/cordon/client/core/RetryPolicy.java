@@ -5,6 +5,7 @@ import static io.cordon.protocol.proto.RefusalReason.REFUSAL_REASON_UNAVAILABLE;
 
 import io.cordon.client.core.PendingRequest.Attempt;
 import io.cordon.client.core.PendingRequest.Progress;
+import io.cordon.protocol.Limits;
 import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Admission;
 import io.cordon.protocol.proto.Receipt;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RetryPolicy {
   /** From this age, a request that is presumed lost is sent again before any hedge. */
   private static final long RETRY_DELAY_MS = 2_000;
+
+  /** Hosts that attract the slots can all ignore one request, so its later attempts go anywhere. */
+  private static final int MAX_WEIGHTED_ATTEMPTS = 2;
 
   /** The next attempt of a request. */
   record Send(int host, Admission admission) {
@@ -348,6 +352,16 @@ final class RetryPolicy {
         host ->
             isAvoided(pending, host, nowMs)
                 || (health.isSuspected(host) && !health.isDelivering(host, nowMs));
+    if (pending.attempts.size() >= MAX_WEIGHTED_ATTEMPTS) {
+      OptionalInt host =
+          proposers.findArbitraryHost(
+              view,
+              pending.callId * Limits.MAX_DOMAINS + pending.attempts.size(),
+              isExcluded.or(health::isSuspected));
+      if (host.isPresent()) {
+        return host;
+      }
+    }
     long firstSendMs = pending.attempts.getFirst().firstSendMs;
     OptionalInt provenHost =
         proposers.findSlotOwner(

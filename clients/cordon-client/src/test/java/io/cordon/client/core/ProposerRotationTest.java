@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ProposerRotationTest {
@@ -14,6 +15,11 @@ class ProposerRotationTest {
 
   private final HostHealth health = new HostHealth();
   private final ProposerRotation rotation = new ProposerRotation(health);
+
+  @BeforeEach
+  void recordEqualLatencies() {
+    HOSTS.forEach(host -> rotation.recordLatency(host, 200, /* nowMs= */ -10_000));
+  }
 
   @Test
   void clientsWithDifferentClocksAgreeOnTheSlot() {
@@ -56,6 +62,17 @@ class ProposerRotationTest {
     HOSTS.forEach(host -> rotation.recordLoad(host, host < 10 ? Integer.MIN_VALUE : 80, 0));
 
     assertThat(Collections.frequency(listOwners(0), 0)).isLessThan(1_120);
+  }
+
+  @Test
+  void aSlowMajorityThatClaimsToBeIdleGetsFewSlotsUntilItsLatencyFades() {
+    for (int host : HOSTS) {
+      rotation.recordLoad(host, host < 13 ? 0 : 60, 0);
+      rotation.recordLatency(host, host < 13 ? 500 : 200, 0);
+    }
+
+    assertThat(listOwners(0).stream().filter(host -> host < 13)).hasSizeLessThan(SLOT_COUNT / 10);
+    assertThat(Collections.frequency(listOwners(20_000), 0)).isGreaterThan(880);
   }
 
   @Test
