@@ -109,6 +109,11 @@ lasts 128 ms up to 1,250 requests/s.
 The main job then failed no request, at a median of 194 ms and a p99 of 489. A ramp failed none up to 60,000 requests/s, where the earlier build failed from 45,000. At that rate a host executed 190
 batches a second, and the median proposer was 77% busy. At 70,000, 19,012 of the 130,231 failures were refusals by the twelve load machines' own clients.
 
+A later build, 265b8211, ran with 100 million prescriptions and the longer slots. A host executed 94 batches a second. The median before the faults was 181 ms, and the p99 about 485.
+**`mixed` failed 0.81%,** mostly as timeouts without a refusal, in two hot shards that hostile members blocked while their learners lagged.
+
+In that build each host proposed a quarter, a half, three quarters or a whole round before its submission. The median waits for the order were 130, 126, 136 and 130 ms, so the lead stays at half a round.
+
 ## High rates
 
 One simulated shard in 13 domains gets 3,600 requests/s from the start, and 5,500 after 14 s.
