@@ -16,7 +16,7 @@ class OverloadLimitsTest {
   private static final Range ALL_OBJECTS = new Range(0, OverloadScript.OBJECT_COUNT);
   private static final Range ALL_CLIENTS = new Range(0, OverloadScript.CLIENT_COUNT);
 
-  private final OverloadScript script = new OverloadScript(7, Long.getLong("overload.seed", 1));
+  private OverloadScript script = new OverloadScript(7, Long.getLong("overload.seed", 1));
 
   @Test
   @ExpectedFailure(
@@ -58,6 +58,18 @@ class OverloadLimitsTest {
     assertThat(countFailuresWithDelayStep(/* stepMs= */ 1_200))
         .as("failed requests after the step")
         .isZero();
+  }
+
+  /** About a third of the seeds fail, so a single one could pass without a fix. */
+  @Test
+  @ExpectedFailure(
+      reason = "After a step in a link's delay, busy proposers refuse requests as overloaded",
+      messagePattern = "failed requests after the step")
+  void aStepInTheDelayOfAClientsLinkFailsNoRequestWithFurtherSeeds() {
+    for (int seed = 2; seed <= 12; seed++) {
+      script = new OverloadScript(7, seed);
+      aStepInTheDelayOfAClientsLinkFailsNoRequest();
+    }
   }
 
   private int countFailuresWithDelayStep(long stepMs) {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Ten domains under load, whose first five have the members. The invariants check the isolation.
@@ -46,15 +45,16 @@ class QuarantineSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"silent", "withhold-data"})
-  void aThiefThatQuarantinesTheCorrectMembersDuringAnAttackLosesNoWrite(String behavior) {
+  @CsvSource({"silent, 3", "withhold-data, 3", "steer-placement, 1"})
+  void aThiefThatQuarantinesTheCorrectMembersDuringAnAttackLosesNoWrite(
+      String behavior, int domainCount) {
     SplitCluster cluster =
         new SplitCluster(SplitCluster.createBuilder(10, 5, 0), HOSTILE_DOMAINS, List.of(behavior));
     cluster.runSteps(
         () -> {
           HOSTILE_DOMAINS.forEach(cluster.simulation::compromiseDomain);
           cluster.simulation.runForMs(500);
-          assertThat(quarantineFirstDomains(cluster, 3)).isEmpty();
+          assertThat(quarantineFirstDomains(cluster, domainCount)).isEmpty();
         });
   }
 
@@ -72,16 +72,23 @@ class QuarantineSimulationTest {
         change.addActionsBuilder().getQuarantineBuilder().setDurationSeconds(10).setReason("test");
     IntStream.range(0, domainCount)
         .forEach(domain -> request.addNames(keys.getRoster().getDomain(domain).getName()));
-    for (int attempt = 0; attempt < 4; attempt++) {
-      cluster.simulation.faults.sendSignedChange(keys.signDelegatedChange(0, change));
+    // A standby refuses the change until it has applied the grant, and a hostile one can drop it.
+    for (int attempt = 0; attempt < 2 && listDelegatedOutcomes(cluster).isEmpty(); attempt++) {
+      for (int copy = 0; copy < 4; copy++) {
+        cluster.simulation.faults.sendSignedChange(keys.signDelegatedChange(0, change));
+      }
+      cluster.simulation.runForMs(500);
     }
     cluster.simulation.runForMs(12_000);
-    List<OperatorChangeOutcome> outcomes =
-        cluster.simulation.monitor.getLog().getRecords().stream()
-            .map(ManagementRecord::getOperatorChange)
-            .filter(outcome -> Delegates.isDelegated(outcome.getChange().getChange()))
-            .toList();
+    List<OperatorChangeOutcome> outcomes = listDelegatedOutcomes(cluster);
     assertThat(outcomes).hasSize(1);
     return outcomes.getFirst().getError();
+  }
+
+  private static List<OperatorChangeOutcome> listDelegatedOutcomes(SplitCluster cluster) {
+    return cluster.simulation.monitor.getLog().getRecords().stream()
+        .map(ManagementRecord::getOperatorChange)
+        .filter(outcome -> Delegates.isDelegated(outcome.getChange().getChange()))
+        .toList();
   }
 }
