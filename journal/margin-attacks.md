@@ -46,6 +46,9 @@ failures each, so this shows no clear effect. The throttle also kept hostile mem
 | `exploit-margins+wrong-reply`, 19 domains, slowdown 4 | Five liars were excluded 2.5 to 3.1 s after their restart, in four epochs within 0.6 s. No request failed. |
 | Having a correct domain restricted: `mixed`; `wrong-reply+fill-probes+false-endorse+frame`; `exploit-margins+false-witness+steer-substitutes+false-accuse`. Four or five hosts a domain, slowdown 10, 30 to 45 s. | No correct host restricted a correct domain, in these or any other run of the driver, which checked every 100 ms. The last slowed the log to 4 rounds a second, mostly within those first 40 s. |
 
+On real processes at 087bd2f5, with 2 hostile domains of 7, groups of 6 and 50 requests/s, `exploit-margins`, `feign-overtaken`,
+`delay-reports` and `withhold-in-turn` each failed none of 950 requests. The longest outage was 1.9 s, under the last.
+
 ## Only read
 
 - **Bundled votes.** The digest covers the whole encoded bundle, so a hostile copy cannot replace it. Serial numbers only
