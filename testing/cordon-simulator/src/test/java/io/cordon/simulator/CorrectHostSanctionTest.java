@@ -8,8 +8,10 @@ import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.fixtures.Latency;
 import io.cordon.fixtures.SimulatedCluster;
 import io.cordon.fixtures.SimulatedHost;
+import io.cordon.protocol.Views;
 import io.cordon.protocol.proto.Cause;
 import io.cordon.protocol.proto.ManagementRecord;
+import io.cordon.protocol.proto.Member;
 import io.cordon.protocol.proto.PurgatoryChange;
 import io.cordon.protocol.proto.Removal;
 import java.util.Collections;
@@ -149,6 +151,7 @@ class CorrectHostSanctionTest {
     script.runSteps(() -> pauseMembers(script, 2));
 
     assertNoDisplacement(script.simulation);
+    assertCorrectHostsKeepTheirCopies(script);
   }
 
   /** A sanction fails this test, because its message does not match {@code messagePattern}. */
@@ -215,6 +218,24 @@ class CorrectHostSanctionTest {
                 .doesNotContain(Cause.CAUSE_COMPLAINTS);
           }
         });
+
+    assertNoSanction(script);
+    assertCorrectHostsKeepTheirCopies(script);
+  }
+
+  /** Complaints can substitute a member under another cause, but must leave it its replica. */
+  private static void assertCorrectHostsKeepTheirCopies(AttackScript script) {
+    for (ManagementRecord record : script.simulation.monitor.getLog().getRecords()) {
+      int shard = record.getViewChange().getView().getShard();
+      for (Removal removal : record.getViewChange().getRemovalsList()) {
+        if (script.isCorrectHost(removal.getMember().getHost())) {
+          assertThat(Views.listHolders(script.simulation.getClusterState().getGroup(shard)))
+              .extracting(Member::getReplicaId)
+              .as("replica ids of shard %d after a removal for %s", shard, removal.getCause())
+              .contains(removal.getMember().getReplicaId());
+        }
+      }
+    }
   }
 
   private static void assertNoDisplacement(Simulation simulation) {
