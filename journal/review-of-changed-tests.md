@@ -13,7 +13,7 @@ The reviewer is a model that wrote none of these tests or arguments. It read the
 | `SuspicionTest`, three cases | Every check of removals | They assert the exact causes, and who has a copy afterwards |
 | `RecoveryChecker`, listed shards | It excused a missing learner unless a host had capacity for a further shard, which placement does not reserve | No reserve. The 30 fixed seeds with shards pass. |
 | `SiteLossTest`, new connections | The bound was raised after a failure, to one for each domain and lost role. That follows the design, but would admit endorsers' connections. | It also asserts that endorsers get no message |
-| `StallingLearnerTest`, proofs end within 30 s | **It passed in 0.5.0, and is an expected failure.** The [removal of its rule](repair-by-need.md#what-was-removed) is deliberate, but relies on 2f + 2 copies, which are the default only where objects share shards. | Still a regression for upgraded clusters and those with one object in a shard: proofs continue at their fixed rate, and no request fails. A new case shows that 2f + 2 copies send none. |
+| `StallingLearnerTest`, proofs end within 30 s | It passed in 0.5.0, and became an expected failure. The [removal of its rule](repair-by-need.md#what-was-removed) is deliberate, but relies on 2f + 2 copies, which are the default only where objects share shards. | It passes again since d2dd0003, which adds copies. A new case shows that 2f + 2 copies send none. |
 
 `ShardFairnessTest` fails without the rule of `RequestPriority`: 245 requests of the other objects failed, against 0.
 
@@ -80,3 +80,41 @@ Another model, which wrote none of them, read these commits. It ran only the tes
 | 74a77102, a damaged record of the last boot | **Questioned** | The manager did not crash before: it waited for NTP. Now a file that is not ASCII skips that wait after a real reboot too, although it shows that the directory is not new. Other damage, such as zeros, still waits. |
 | 994ba2b0, 83f0f96e, 5726ea90, 8c37aa6c | Accepted | Protocol 5 replays as before: it has no splits, backoffs or `LostDomains`, and `hasMissedJoin` requires `SUBSTITUTION`. A learner that is promoted without a new join has a complete copy. |
 | 1bdea8db, 793d170f, 40be32fa | Accepted | They change only a host's local timing. With a suspicion timeout of at most 450 ms, no host is reported unresponsive before it is down. |
+
+## From d5710d06 to the release
+
+A third model, which wrote none of the changes, read them. A verdict is from reading, unless it names a run.
+
+| weaker test | what was lost | now |
+|---|---|---|
+| `OverloadLimitsTest`, a step in a link's delay | Its expected failure was removed because seed 1 passes. Of seeds 1 to 6, two failed 43 and 13 requests. | An expected failure over further seeds |
+| `CorrectHostSanctionTest`, two tests of pauses with learners | They forbid `CAUSE_COMPLAINTS`, which complaints now rarely give. One lost its expected failure that way. Correct members still leave the view: the two runs had 8 and 14 substitutions. | Each must also keep its replica id, and no correct host may enter purgatory |
+| `QuarantineSimulationTest`, `steer-placement` | The refusal is right, but no granted quarantine ran under that attack | A case with one domain. The log refuses two. |
+| `StallingLearnerTest`, learners that sign only for checks | Its expected failure was removed because its seed passes | **Not restored.** The known issue has no failing test; a search of seeds timed out. |
+| `RotationRetryTest`'s setup | More than 4 proposers in place of all 7, after the slots grew | **Not restored.** A case can now miss some of its hostile members. |
+
+`QuarantineSimulationTest` also failed at 26639099: all correct receivers refused the change, because they had not yet applied the grant.
+The reviewer made the test send it once more, with the same assertions.
+
+| accepted change | why |
+|---|---|
+| The simulator's real-time check | An entry of a later commit is above every height at the submission, so the condition is the same within a shard |
+| Its read-back; `ShardHistories`; the load's clock error; `CopyTrial` | Stricter. `WRONG_PHARMACY` is compared with the replay too, and the history must be found. `CopyTrial`'s model runs the same service, so it checks only the storage. |
+| `RecoveryChecker` and `HistoryAuditor` count no quarantined host as a spare | By design, and the auditor checks the limits of quarantines. P4 did not say so, and now does. |
+| The history checker's completions | Only the bounds and the search's hints skip them. The model checks each against its fill's remainder, and a test plants an excess. |
+| `RoundIntervalTest` | Weaker because the rule is, with exact assertions: 17 of 40 slow validators lengthen rounds, not 14. The journal has no measurement of that rule, and no test shows that 14 to 16 keep up. |
+| Tests of purgatory and displacement with fewer copies; `SlowHostsTest`; the deleted `complaintsReturnWithTheMember` | [Lateness only substitutes](lateness-only-substitutes.md) with f + q copies, which `SubstitutionTest` covers. P3 promises no sanction for withholding. |
+| `ProposerSelectorTest` | By design, a saturated group rotates at a high rate. Fixed proposers keep the earlier check. |
+| `WireFormatTest`'s connection rate; `DescriptorLimitsTest` | The documented limits rose. `ConnectionStormTest` bounds the rate from both sides. |
+| `theBlocksThatNoLinkNamesAreCopied` | The earlier setup, with f domains, is the accepted remainder. No test of a holder shows that refusal now. |
+| `PrescriptionCodecTest`, `StoredReceiptTest`, `RecordVectorsTest`, `HostileQuorumTest`, `ReleaseIT` | They follow the formats. `ReleaseIT` accepts a declared metric without a sample, which still detects a wrong name. |
+| `RequestGenerator`; `ReferenceLog` | New workloads. Earlier seeds replay differently, and earlier figures of `CommitBenchmark` are not comparable. |
+| The adversary | It only gained behaviors and forgeries |
+
+| entry of the README | verdict |
+|---|---|
+| `--assume-uncaptured`; cached results; rollbacks; the copied key; a pipe's last lines; retired keys; an old `epochs.json`; receipts after growth | Accepted, for the reasons above. The fixes for commands and upgraded anchors leave only the cases with equal inputs. |
+| A gap whose earlier blocks at most f domains have | Accepted: f hostile domains can say the same of a forgery |
+| A gap before a restore or the upgrade | Accepted only for blocks before a real restore or abandonment. **Rejected** otherwise: one time for all shards, which the upgrade sets too, also hides blocks that nothing discarded. A time for each shard, or the management history, was not tried. |
+| Stack traces | Accepted for a constructor under 0.2.0, whose caller nothing recorded. **Rejected** for the rest. [Two real chains](bugs/replay-of-stack-traces.md#the-inner-frames-of-030-and-020) fit the guessed cause. If it is right, a copy can replay from its snapshot with the frames of 0.3.0 when a later signed header differs. The README named only 0.2.0, and is corrected. |
+| JDK builds | Accepted for a list that operators sign. **Rejected** while none is named: correct domains are excluded, and hostile ones can withhold their reports. `ClaimCheck` could refuse evidence of such heights, as it does for legacy heights. That spares liars meanwhile, and was not tried. |

@@ -60,6 +60,8 @@ The mode of a call is applied in three lines of `MeteredService` that replace th
 **Check.** Four managers of each real release executed the cases `clock`, `class` and `stream` under containment version 0, and then served after an upgrade in place, in one run each.
 A third cluster executed them under 0.2.0, was upgraded to 0.3.0 and executed them again. **Its upgrade failed:** all members disputed a checkpoint, and under 0.5.0 the replay differed at height 1.
 The likely cause, which was not examined, is that 0.3.0 had replayed the earlier heights with its own frames, so that its signed results contradict the checkpoint of 0.2.0.
+A reviewer, a model, repeated that chain twice at 26639099. With traces only under 0.3.0, it served. With traces only under 0.2.0, all members faulted at height 5, after the 3 requests of 0.2.0.
+That agrees with the guess, and shows that two upgrades alone do not fail.
 
 ## What remains
 
