@@ -90,8 +90,8 @@ A third model, which wrote none of the changes, read them. A verdict is from rea
 | `OverloadLimitsTest`, a step in a link's delay | Its expected failure was removed because seed 1 passes. Of seeds 1 to 6, two failed 43 and 13 requests. | An expected failure over further seeds |
 | `CorrectHostSanctionTest`, two tests of pauses with learners | They forbid `CAUSE_COMPLAINTS`, which complaints now rarely give. One lost its expected failure that way. Correct members still leave the view: the two runs had 8 and 14 substitutions. | Each must also keep its replica id, and no correct host may enter purgatory |
 | `QuarantineSimulationTest`, `steer-placement` | The refusal is right, but no granted quarantine ran under that attack | A case with one domain. The log refuses two. |
-| `StallingLearnerTest`, learners that sign only for checks | Its expected failure was removed because its seed passes | **Not restored.** The known issue has no failing test; a search of seeds timed out. |
-| `RotationRetryTest`'s setup | More than 4 proposers in place of all 7, after the slots grew | **Not restored.** A case can now miss some of its hostile members. |
+| `StallingLearnerTest`, learners that sign only for checks | Its expected failure was removed because seed 1 passes. Seed 2 fails, and 3 passes. | An expected failure over further seeds |
+| `RotationRetryTest`'s setup | More than 4 proposers in place of all 7, after the slots grew | All 7 again, which passes |
 
 `QuarantineSimulationTest` also failed at 26639099: all correct receivers refused the change, because they had not yet applied the grant.
 The reviewer made the test send it once more, with the same assertions.

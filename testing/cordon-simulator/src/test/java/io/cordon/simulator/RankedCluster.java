@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
  * Hostile hosts run the correct node, and a test decides what they omit or add.
  */
 final class RankedCluster {
+  static final long DEFAULT_SEED = Long.getLong("attack.seed", 1);
+
   static final Set<Channel> OBJECT_CHANNELS =
       Set.of(Channel.REPLICA, Channel.TRANSFER, Channel.PROBE, Channel.ENDORSEMENT);
 
@@ -54,12 +56,16 @@ final class RankedCluster {
   boolean readsBackWrites = true;
 
   RankedCluster(TestCluster.Builder builder, IntStream hostile) {
+    this(builder, hostile, DEFAULT_SEED);
+  }
+
+  RankedCluster(TestCluster.Builder builder, IntStream hostile, long seed) {
     CoreLogging.disableLogging();
     hostileDomains = hostile.boxed().toList();
     simulation =
         new Simulation(
             new Scenario(
-                Long.getLong("attack.seed", 1),
+                seed,
                 builder.build(),
                 REQUESTS_PER_SECOND,
                 List.of(),

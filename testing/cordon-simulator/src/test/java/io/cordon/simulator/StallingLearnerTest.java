@@ -2,6 +2,7 @@ package io.cordon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cordon.fixtures.ExpectedFailure;
 import io.cordon.protocol.Messages;
 import io.cordon.protocol.proto.Join;
 import io.cordon.protocol.proto.Parameters;
@@ -102,10 +103,15 @@ class StallingLearnerTest {
   }
 
   private static RankedCluster createCluster(Parameters.Builder parameters) {
+    return createCluster(parameters, RankedCluster.DEFAULT_SEED);
+  }
+
+  private static RankedCluster createCluster(Parameters.Builder parameters, long seed) {
     parameters.setRoundIntervalMs(100).setCheckpointIntervalMs(CHECKPOINT_INTERVAL_MS);
     return new RankedCluster(
         RankedCluster.createBuilder(13, 5).setParameters(parameters.build()),
-        IntStream.range(5, 9));
+        IntStream.range(5, 9),
+        seed);
   }
 
   /** A hostile learner sends headers only to a member that has just sent it a query. */
@@ -132,6 +138,18 @@ class StallingLearnerTest {
               });
           assertProofsEnd();
         });
+  }
+
+  /** The outcome depends on which members propose, so a single seed could pass without a fix. */
+  @Test
+  @ExpectedFailure(
+      reason = "If a minority of the members propose, their complaints add no copy",
+      messagePattern = "proof bytes after 30 s")
+  void learnersThatSignOnlyForChecksCauseNoLastingProofsWithFurtherSeeds() {
+    for (long seed = 2; seed <= 9; seed++) {
+      cluster = createCluster(RankedCluster.PARAMETERS.toBuilder(), seed);
+      learnersThatSignOnlyForChecksCauseProofsForAtMostThirtySeconds();
+    }
   }
 
   private void assertProofsEnd() {

@@ -102,7 +102,7 @@ class RotationRetryTest {
     hosts.setAllBehaviors(request -> hosts.createReceiptReply(request, latencyMs));
     hosts.runLoad(1, 3_000);
     hosts.runLoad(1, 3_000);
-    assertThat(hosts.requestHosts.stream().distinct()).hasSizeGreaterThan(4);
+    assertThat(hosts.requestHosts.stream().distinct()).hasSize(7);
   }
 
   private void setMemberBehaviors(int memberCount, Function<Request, Reply> behavior) {
