@@ -9,6 +9,7 @@ Each entry records one decision or check, with its options and measurements as t
 - [Round pacing](round-pacing.md)
 - [What limits a round](round-cost.md)
 - [A log whose work is constant](constant-log.md)
+- [Trials of the rotation, the quotas and the log together](slack-trials.md)
 - [What a round costs, and how many a request waits](validator-cost.md)
 - [Rounds, bundles and anchors with learners](rounds-with-learners.md)
 - [Slow hosts in a busy copyset](slow-hosts.md)

@@ -46,6 +46,28 @@ The first touch of a 2 MB region costs a pause 6 ms on these virtual machines, s
 The trials' sampler took about 40 ms every 2 s at the manager's priority, which is longer than a round. It now runs at a lower one. That changes the
 measurement and not the product, and later figures include it.
 
+## Pacing
+
+**A higher target does not shorten requests.** One trial without a fault changed the loop's target every 15 s. Shorter rounds brought more late commits and demotions.
+
+| target | rounds a second | anchors | late commits a second | median request, ms |
+|---|---|---|---|---|
+| 70% | 27; 31 | 31; 28 | 0.1; 0.3 | 181; 178 |
+| 85% | 28; 35; 35 | 31; 27; 32 | 1.4; 1.4; 0.4 | 211; 182; 168 |
+| 100% | 32; 37 | 26; 20 | 1.1; 2.6 | 201; 199 |
+
+So short rounds keep 70%. Long ones now keep 10 ms or 15% idle, because a fixed share multiplied the work that is not per round. In the first 6 s of `mixed`
+the interval was 108 ms before that change and 74 ms after it, in trials that differ in other changes and in their data.
+
+Thirteen hostile requests made the slowest correct validator set the pace, and raised the median that bounds the extension. All now ignore 16 requests of 40, and the
+bound follows the 14th shortest. That has no measurement of its own, and no test shows that 14 to 16 slow validators keep up. My first version ignored requests of 0 for that
+bound, which would have let hostile domains alone set it on idle hosts; a test caught it.
+
+## Two faults that the trials found
+
+- A new cluster convicted a domain as silent at 20 s. Its validator was current, but waited for two followers that needed 22 s to catch up, and no report covered that state. It now announces it.
+- Every host polled a random standby of another domain twice a minute, even while its feed advanced. Those were 18 of the 82 new connections after a domain's loss in `SiteLossTest`.
+
 ## Considered and not built
 
 | option | why not |
@@ -57,12 +79,9 @@ measurement and not the product, and later figures include it.
 | A payload allowance that follows the median domain | Probes can demand more than that from one correct domain. |
 | Optimizing the state machine | A commit takes 0.67 ms on the development machine, and no method has over 4% of it. |
 
-## Second trials
+## Wrong guesses
 
-1. With shorter pauses, rotating proposers and quotas for strangers, what remain of the latency and of the failures under attack?
-2. Is 70% still the best target for a validator's event loop?
+- That votes miss their block because proposals leave too late. With leads of a quarter to a whole round on different hosts, the wait for the order was 133 to 139 ms.
+- That pure acknowledgements double a validator's packets. They are a tenth of them.
 
-## Third trials
-
-With 100 million prescriptions: do the targets hold for the main job, `mixed`, a flood with a liar, the strongest new attack, a minute at 60,000 requests/s,
-and a site's loss and return?
+[The trials of all these changes together](slack-trials.md) show what remains.
