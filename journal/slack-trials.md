@@ -12,16 +12,16 @@ commit, so no row shows one change by itself. The entries on [the log](constant-
 
 ## Ten million prescriptions
 
-The second build was b022e256 with a switch for the target of pacing.
+The second build was 4b589e81 with a switch for the target of pacing.
 
-| | d5710d06 | b022e256 |
+| | d5710d06 | 4b589e81 |
 |---|---|---|
 | Median before `mixed` | 216 ms | 181 ms |
 | Failed in 40 s of `mixed` | 0.49% | 0.049% |
 | Failed in 30 and 20 s of `silent`; the last replacement | 25 requests; 14 s | None; 6.9 s |
 | A ramp's first failures | 45,000/s | 60,000/s |
 
-**Ten million flattered both the attacks and the capacity.** The states then fit the page cache.
+**Ten million flattered both the attacks and the capacity,** probably because the states then fit the page cache. The machines differed too.
 
 ## A hundred million prescriptions
 
@@ -36,7 +36,24 @@ The build was 265b8211, with a switch for the lead of proposals that only the fi
 | A site is lost, and returns with its disks after 40 s | None of 2.9 million | 335; 316 | Replaced in 1.36 s. 157 copies were complete 115 s after the return, and not all. |
 | 60,000 requests/s for 65 s | 20% | 765 | 48,000 receipts a second; 1,597 MiB resident |
 
-FINAL
+At 2fd2d3d2, on the same machines, the loss of a site failed none of 1.8 million requests. Its members were replaced in 1.34 s, and the median was 338 ms before it and 317 after.
+
+## Where the time goes
+
+The main job at 2fd2d3d2: none of 2,000,946 requests failed, and all 978,653 written prescriptions read back. The shares are percent of a core: computing, sending, on disk,
+taken by other tenants, and idle. The [limits](time-breakdown.md#how-the-limits-were-counted) are counted as before.
+
+| phase | limit | half | 90% | last | shares up to the 90% | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start of 400 hosts | About 14 s | 53 s | 77 s | 182 s | 83, 3, 0, 4, 7 | Nothing: they hash and write their states | Slower machines, never idle |
+| A request, before the faults | 45 ms | 230 ms | | Slowest 1%: 584 ms | Validators 35, 17, 2, 4, 35. Replica hosts 37, 8, 7, 12, 34. | **Order: 152 ms.** Execution: 22 ms. Signatures: 22 ms. Client and bundle: about 35 ms. | No host stands out: none signed over 16% of the slowest 1%. |
+| A request, during the faults | 45 ms | 222 ms | | Slowest 1%: 609 ms | Validators 37, 17, 2, 5, 31. Replica hosts 33, 8, 7, 11, 37. | Order: 153 ms. Execution: 18 ms. Signatures: 21 ms. | A fault: 65% were sent in the two seconds of the lie. |
+| A lost domain | 0.6 s | | | 1.28 s | As in the row above | The silence, and the commit | Not examined |
+| A liar | 0.08 s | | | 0.90 s | Too short to sample | The corroborations' commit | Not examined |
+| Read-back: 12 load machines | 48.9 s | 49.6 s | 49.9 s | 51.2 s | Validators 35, 17, 2, 6, 33. Replica hosts 22, 7, 5, 11, 52. | The offered rate | The tail is under 2 s. |
+
+**The median was 181 ms in this set's first trial and 230 ms in this one.** Other tenants took 4% of a replica host then, and 12% now, and the trials between them had 212 to 238 ms
+with the earlier build. So the machines are the likely cause, but the later changes have not been ruled out.
 
 ## What stands in the way
 
@@ -65,5 +82,5 @@ A thousand clients that connected at once from one address failed 1,758 requests
 
 - At 26639099, 1,199 of 1,200 seeds from 110,001 passed, and all 120 from 900,101. In 110,471 two stalling domains kept a shard one copy short, so a restarted host never became ready.
 - At 03fdb834, `bin/upgrade-trial` passed from the real 0.2.0, 0.3.0, 0.4.0 and 0.5.0, and `bin/restore-trial` from 0.1.0.
-- The error between the load machines' clocks had a bound of 8 to 17 ms on one site (129 ms once) and 45 ms over four, against the checker's allowance of 10 ms. The test kit therefore fails most of these trials,
-  although the stricter allowance found no violation.
+- The error between the load machines' clocks had a bound of 8 to 17 ms on one site (37 and 129 ms once each) and 45 ms over four, against the checker's allowance of 10 ms. The test kit therefore reports their real-time
+  order across load machines as undecided, and exits 1. It found no violation.
