@@ -38,6 +38,16 @@ The build was 265b8211, with a switch for the lead of proposals that only the fi
 
 At 2fd2d3d2, on the same machines, the loss of a site failed none of 1.8 million requests. Its members were replaced in 1.34 s, and the median was 338 ms before it and 317 after.
 
+**The last two trials, also at 2fd2d3d2 and with attacks of 90 s, were worse than those of [40be32fa](shards.md#what-remains) on other machines.**
+
+| attack | failed at 40be32fa | failed now | other figures |
+|---|---|---|---|
+| `mixed` | 1.16% | **3.5%**, four fifths of them in the first 25 s, and again after 80 s | Median 246 ms before and 580 during it. All 977,382 written prescriptions read back. One correct host was convicted as silent after 4 s. 1,628 MiB resident. |
+| `silent` | 0.13% | **1.33%** | Last replacement after 6.9 s. 1,569 MiB resident. No read-back. |
+
+Neither had a violation. Over half of the failures under `mixed` were refusals for overload, with the median replica host 63% busy before the attack. The cause is not known. It could be the machines,
+which lost more to other tenants from trial to trial, or a change after 265b8211: the latency weights of rotating proposers, the later compaction or the pacing. The next trials should alternate the two builds.
+
 ## Where the time goes
 
 The main job at 2fd2d3d2: none of 2,000,946 requests failed, and all 978,653 written prescriptions read back. The shares are percent of a core: computing, sending, on disk,
